@@ -97,13 +97,3 @@ The harmless twin is one client that opens a second connection, as NBD allows. T
 ## Review 966
 
 The harmless twin is a guest that was killed while it was idle, and has been booted again. An agent of version 9 did not note its process, and an idle client of NBD has no connection. Refusing every new process would stop that sound boot, with nothing to end the wait. That was no proof, and it is [fixed](bugs/review-966-second-boot-displaces-a-guest-without-a-run.md).
-
-## A postdated certificate
-
-A name is revoked at noon. In one history, a clock that is ten minutes ahead has issued a certificate at 11:55, which nobody has shown to the cluster. In another, a right clock issues the same bytes at 12:05, as the replacement.
-Both are first used at 12:06. The cluster has seen the same in both, and must accept the replacement. So it accepts the other too.
-
-## Two forced starts and a lost registry
-
-A disk is forced to start on ash, and later on birch while ash is down. The registry is then lost with no backup, and only ash reports. Neither ash nor the empty registry has heard of the second start, so they see just what they would without it.
-They can only ask the operator, or serve ash's copy. Nor can a forced start choose an epoch above one that only a silent host knows, except by the clock. `audit/recovery/forced_start_under_a_slow_clock.py` shows that a lower epoch does no harm once both hosts have answered.

@@ -1,6 +1,6 @@
 # A forced start reused epochs while the clock was behind
 
-Date: 2027-01-08. Status: fixed. Found by torture, with `--mix rollbacks` and seed 3549333092.
+Date: 2027-01-08. Status: fixed, but for the case at the end. Found by torture, with `--mix rollbacks` and seed 3549333092.
 
 A forced start under a registry in doubt raises the disk's epoch to the number of the generation, which is the time in milliseconds. One disk had been started so, and had changed hands a few times since.
 Then the machine with its owner and the embedded registry was emptied, while the controller's clock was behind the earlier generation. The new generation was only one above the last, and so seven below the disk's epoch.
@@ -23,5 +23,10 @@ Such a copy's epoch is known only by the clock, so a forced start can still get 
 That alone did no harm. The record names the owner by its copy's id, and the other copy was kept when it returned, even during a restart of the registry.
 
 It did once the registry was lost a third time. The roll call then chose the higher epoch, and served old data. Now, if two live owners answer and one has skipped the other's forced start without knowing of it, the disk waits for an operator.
-That costs a wait even if the clocks were right. If the older owner serves before the other's host has been heard, it still keeps the disk, which is why every agent must be started before an empty registry. [That cannot be helped](../limits.md#two-forced-starts-and-a-lost-registry).
+That costs a wait even if the clocks were right. If the older owner serves before the other's host has been heard, it still keeps the disk, which is why every agent must be started before an empty registry.
 The test is `a_lost_registry_does_not_order_two_forced_starts_by_their_clocks`.
+
+## The older owner alone
+
+That last case was filed as a limit, and a second reader found the argument wanting. It shows that ash cannot know of the later start, but grants that the cluster could ask the operator, which is safe.
+Nor need every lost registry do so. Ash knows that it was itself forced to start past a replica that it has not heard from since. The story shows the old data with `alone`, and that needs no slow clock. No fix was tried.

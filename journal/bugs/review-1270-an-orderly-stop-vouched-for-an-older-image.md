@@ -49,4 +49,6 @@ The verdict replaces the stamp, in the same store that erases the evidence. It l
 - A tool that keeps only whole seconds hides the disk's last write, if that fell into the second in which the image was last written before the backup.
 - A backup of files that the last release wrote has no stamp.
 
+The last two were [fixed later](restored-files-pass-for-current.md), and the first is open.
+
 The tests are in `crates/volume/tests/restores.rs`.

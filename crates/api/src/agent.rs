@@ -982,7 +982,7 @@ pub struct BackupExport {
 pub struct DifferingReplica {
     /// The disk.
     pub disk: DiskId,
-    /// The copy that it differs from, or the replica itself if it has no role left and speaks for itself.
+    /// The copy that it differs from, or the replica itself if it speaks for itself.
     pub owner: CopyId,
     /// The replica.
     pub replica: CopyId,

@@ -124,6 +124,19 @@ fn settle(
 }
 
 #[test]
+fn an_owner_that_distrusts_its_image_waits_although_nobody_remembers_its_writes() {
+    let mut restored = rebooted(owner(ASH, at(1, 0)));
+    for (known, wait) in [(0, None), (5, Some(Obstacle::Behind(host(ASH))))] {
+        restored.furthest = at(1, known);
+        for generation in [WARM, COLD] {
+            let answers = [restored.clone()];
+            let settled = settle(&record_after(&[]), generation, &answers, Answered);
+            assert_eq!(settled.wait, wait.clone().map(Wait::Operator));
+        }
+    }
+}
+
+#[test]
 fn a_cold_start_waits_only_for_the_owner_if_that_has_not_rebooted() {
     let record = record_after(&[]);
     let settled = settle(&record, COLD, &[owner(ASH, at(1, 5))], Silent);

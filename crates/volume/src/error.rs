@@ -135,6 +135,16 @@ pub enum VolumeError {
         /// Where the block starts in its file.
         offset: u64,
     },
+    /// A standby cannot read its recovery point, and no owner has come to give it another.
+    #[error(
+        "the drive cannot read the block at byte {offset} of a file with the standby's recovery point, which is kept \
+         until its owner is back. If neither that owner nor the drive can be repaired, `tidewater standby remove` \
+         gives the point up for good, and keeps an image that may be incomplete"
+    )]
+    PointUnreadable {
+        /// Where the block starts in its file.
+        offset: u64,
+    },
     /// A replica's write would use up the free space that its host must keep.
     #[error("No space left for this copy; it carries on once its host has room")]
     NoHeadroom {
@@ -223,6 +233,7 @@ impl VolumeError {
             | Self::StagingDropped
             | Self::HasLostBlock { .. }
             | Self::UnreadableForNow { .. }
+            | Self::PointUnreadable { .. }
             | Self::SnapshotTooLarge { .. }
             | Self::SnapshotWithoutRoom
             | Self::StandbyElsewhere

@@ -16,7 +16,8 @@ use crate::doubt::DoubtFile;
 use crate::fingerprint::{Caches, FileEvidence};
 use crate::notes::NotesFile;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State};
-use crate::storage::{Directory, FileTime, is_earlier, is_same_time};
+use crate::storage::{Directory, FileTime, is_earlier, is_same_moment};
+use crate::volume::closed_image;
 
 /// What a state file says about the image beside it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,13 +63,13 @@ impl SeenImage {
 
     fn was_copied_since(&self, then: &Self) -> bool {
         (self.inode, self.created) != (then.inode, then.created)
-            || !is_same_time(self.identity_modified, then.identity_modified)
+            || !is_same_moment(self.identity_modified, then.identity_modified)
     }
 
     /// Whether another program has put an image here that is not known to be the one of `then`.
     fn was_put_back_since(&self, then: &Self) -> bool {
         self.was_backdated_since(then)
-            || (self.was_copied_since(then) && !is_same_time(self.modified, then.modified))
+            || (self.was_copied_since(then) && !is_same_moment(self.modified, then.modified))
     }
 }
 
@@ -96,6 +97,7 @@ impl ImageStamp {
         state: &State,
         caches: Caches,
         doubt: &mut DoubtFile,
+        predates_stamps: bool,
     ) -> io::Result<Option<Position>> {
         let seen = match self {
             Self::Seen(then) => SeenImage::now(&**directory, identity).zip(Some(then)),
@@ -127,6 +129,9 @@ impl ImageStamp {
         Ok(match (self, seen) {
             _ if was_open && (doubt.has_other_image || has_sync_standby) => Some(no_write),
             (Self::TrustedUpTo(position), _) => Some(position),
+            _ if predates_stamps && !closed_image::is_as_closed(&**directory, identity)? => {
+                Some(no_write)
+            }
             (_, Some((now, then))) if now.was_put_back_since(&then) => Some(no_write),
             // The log may have been copied last, and the stamp says nothing of the batches that only it has.
             (_, Some((now, _))) if was_open && now.changed != now.modified => {
@@ -148,6 +153,20 @@ mod tests {
             modified: (modified, 0),
             changed: (changed, 0),
             identity_modified: (identity_modified, 0),
+        }
+    }
+
+    #[test]
+    fn a_time_in_whole_seconds_does_not_prove_an_image_to_be_the_latest() {
+        let at = |inode, nanos, changed| SeenImage {
+            modified: (50, nanos),
+            identity_modified: (1, nanos),
+            ..image(inode, 50, changed, 1)
+        };
+        let then = at(7, 700_000_123, 51);
+        for inode in [7, 8] {
+            assert!(at(inode, 0, 90).was_put_back_since(&then));
+            assert!(!at(inode, 700_000_000, 90).was_put_back_since(&then));
         }
     }
 

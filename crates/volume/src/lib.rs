@@ -60,8 +60,8 @@ pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
-    StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
+    CommonPoint, EarlyWrites, PointKeeper, READERS_BYTES_MAX, ReaderBudget, Replica,
+    SnapshotReader, StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
 };
 pub use salvage::Salvage;
 pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint, STATE_FILE};

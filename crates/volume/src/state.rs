@@ -285,7 +285,10 @@ impl StateFile {
         if state.epochs.won > Epoch::UNINITIALIZED {
             doubt.hear(&witness, identity, caches);
         }
-        if let Some(position) = stamp.limit_of_trust(directory, identity, &state, caches, doubt)? {
+        let predates_stamps = slot.has_older_format();
+        if let Some(position) =
+            stamp.limit_of_trust(directory, identity, &state, caches, doubt, predates_stamps)?
+        {
             stamp = ImageStamp::TrustedUpTo(position);
             state.cache = Cache::Lost;
         }

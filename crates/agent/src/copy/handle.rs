@@ -75,6 +75,8 @@ pub(crate) struct LocalCopy {
     pub(super) lent: Arc<()>,
     /// How many verifications of the whole disk are under way.
     pub(super) verifications: watch::Sender<usize>,
+    /// The registry's generation in which a record last said that this copy differs, since the copy was opened.
+    pub(super) differed_in: parking_lot::Mutex<Option<u64>>,
     /// Notified when the image may have come to lack blocks.
     pub(super) provisioning_due: tokio::sync::Notify,
     /// Held while damaged blocks are fetched for a guest.

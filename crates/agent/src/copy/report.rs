@@ -128,6 +128,13 @@ impl LocalCopy {
 
         let differing = (status.outgoing.iter()).filter(|(_, it)| it.mirror.findings() > 0);
         let mut differing = BTreeSet::from_iter(differing.map(|(replica, _)| *replica));
+        // A roll call must hear of it too, and gives out no record before it has ended.
+        let generation = *self.context.reports_to.lock();
+        let is_replica = (self.record_cache.record())
+            .is_none_or(|record| record.replicas().any(|at| at.copy == identity.copy));
+        if is_replica && verify::must_tell_own_difference(self, generation) {
+            differing.insert(identity.copy);
+        }
         if let Some(record) = self.record_cache.record() {
             let stored = volume.differences().get().into_iter();
             differing.extend(stored.filter(|replica| verify::is_forgotten(&record, *replica)));

@@ -247,8 +247,14 @@ pub(super) async fn store_differences(copy: &LocalCopy) {
 pub(super) async fn store_own_difference(copy: &LocalCopy, record: &DiskRecord) {
     let id = copy.id();
     let differs = record.differs(id);
+    if differs && copy.differed_in.lock().replace(record.generation) != Some(record.generation) {
+        copy.context.report_due.notify_one();
+    }
     if !record.is_in_use(id) || differs == copy.volume.differences().get().contains(&id) {
         return;
+    }
+    if !differs && record.owner.copy != id && must_tell_own_difference(copy, record.generation) {
+        return copy.context.report_due.notify_one();
     }
     let current = move |stored: &[CopyId]| {
         let others = stored.iter().copied().filter(|other| *other != id);
@@ -258,6 +264,15 @@ pub(super) async fn store_own_difference(copy: &LocalCopy, record: &DiskRecord) 
     if let Err(error) = unblock(move || volume.differences().update(current)).await {
         tracing::warn!(%error, "cannot store whether this copy differs");
     }
+}
+
+/// Whether this copy has stored that it differs, and has yet to see that the registry knows so in `generation`.
+///
+/// A record without the difference shows that it has ended only if a record of the same generation had it. Otherwise
+/// that record may be from a backup.
+pub(super) fn must_tell_own_difference(copy: &LocalCopy, generation: u64) -> bool {
+    *copy.differed_in.lock() < Some(generation)
+        && copy.volume.differences().get().contains(&copy.id())
 }
 
 /// Whether a copy that is known to differ has lost its role without being kept, as it does when a restored

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use futures_util::future::OptionFuture;
@@ -79,6 +79,8 @@ pub(crate) struct Disk {
     pub chosen_drive: Mutex<Option<DriveId>>,
     /// The last replica on this host to which the owner has tried to open a stream, until that replica is open.
     called: Mutex<Option<CopyId>>,
+    /// When the owner last tried to open a stream to this host, or to read a tail here.
+    pub owner_called_at: Mutex<Option<Instant>>,
     /// Whether it is known that no import with `--move` is left to be ended on this host.
     pub(super) has_kept_taken_file: AtomicBool,
     /// Notified when a copy's storage has failed, so that the copy is opened again, or when a replica
@@ -103,6 +105,7 @@ impl Disk {
             filling: Arc::default(),
             chosen_drive: Mutex::default(),
             called: Mutex::default(),
+            owner_called_at: Mutex::default(),
             has_kept_taken_file: false.into(),
             attention: Notify::new(),
             opened: CancellationToken::new(),

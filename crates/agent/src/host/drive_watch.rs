@@ -168,6 +168,7 @@ async fn visit(host: &Arc<Host>, mount: usize, must_probe: bool) -> Result<(), P
         host.add_found(attach(context, mount).await?);
         return Ok(());
     };
+    super::last_points::keep_on(&drive, host);
     if must_probe || drive.meter.wants_exercise() {
         let probe = if must_probe {
             Drive::probe

@@ -418,6 +418,11 @@ impl PeerAuthorizer {
                     .expect("the host keeps the sender alive"),
             }
         };
+        if let PeerRequest::Mirror { from, .. } | PeerRequest::Tail { from, .. } = hello.request
+            && (disk.record_cache.record()).is_some_and(|record| is_owner(peer, from, &record))
+        {
+            *disk.owner_called_at.lock() = Some(std::time::Instant::now());
+        }
         // This lets a seed be overwritten, so only the owner may cause it.
         if let PeerRequest::Mirror { from, .. } = hello.request
             && disk.copy(hello.copy).is_none()

@@ -33,7 +33,7 @@ pub(crate) use soundness::{
 };
 pub(crate) use survivor::rely_on;
 pub(crate) use upkeep::{
-    abandon_creation, has_left_import, reported_differences, why_creation_failed,
+    abandon_creation, has_left_import, reported_differences, says_it_differs, why_creation_failed,
 };
 pub(crate) use view::{disk, explain, uri};
 pub(crate) use waiting::{explain_wait, waiting};

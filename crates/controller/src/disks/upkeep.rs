@@ -1,7 +1,9 @@
 //! The changes to a disk's record that follow from its hosts' reports alone.
 
 use tidewater_api::agent::CopyState;
-use tidewater_ownership::{Change, Difference, DiskRecord, HostName, KeepReason, Origin};
+use tidewater_ownership::{
+    Change, CopyLocation, Difference, DiskRecord, HostName, KeepReason, Origin,
+};
 
 use super::revise::{revise, revise_within};
 use crate::cluster::Cluster;
@@ -35,6 +37,13 @@ pub(crate) fn has_left_import(cluster: &Cluster, record: &DiskRecord) -> bool {
         && users.all(|(at, _)| has_own_image(at))
 }
 
+/// Whether `replica` itself reports that it was found to differ, which a restored record may not know yet.
+pub(crate) fn says_it_differs(cluster: &Cluster, replica: &CopyLocation) -> bool {
+    (cluster.host_status(&replica.host).into_iter())
+        .flat_map(|status| &status.differing)
+        .any(|it| it.owner == replica.copy && it.replica == replica.copy)
+}
+
 /// Stores the differences that `host` reports and the records lack. A verification may have been cut short
 /// after it had found one, and a restore may have undone its result. A retired copy that remembers its own
 /// difference is kept.
@@ -45,7 +54,9 @@ pub(crate) fn reported_differences(
     let reported = (cluster.host_status(host).into_iter()).flat_map(|status| &status.differing);
     reported.filter_map(move |found| {
         let record = cluster.catalog.disks.get(&found.disk)?;
-        if found.owner == found.replica {
+        let is_own =
+            (record.replicas()).any(|at| at.copy == found.replica && says_it_differs(cluster, at));
+        if found.owner == found.replica && !is_own {
             let own = (record.retired_copy(found.replica))
                 .filter(|it| it.location.host == *host && it.is_expendable())?;
             let epoch = cluster.copy_report(&own.location)?.durable.epoch;
@@ -59,12 +70,13 @@ pub(crate) fn reported_differences(
             .standby_locations()
             .chain(record.moving.iter().map(|job| &job.to))
             .chain(forgotten.map(|it| &it.location));
-        let mut replica = replica.filter(|_| is_owner && !record.differs(found.replica));
+        let mut replica =
+            replica.filter(|_| (is_owner || is_own) && !record.differs(found.replica));
         let change = Change::Verified {
             equal: Vec::new(),
             found: vec![Difference {
                 replica: replica.find(|it| it.copy == found.replica)?.clone(),
-                owner: host.clone(),
+                owner: record.owner.host.clone(),
                 repaired_in: None,
             }],
         };

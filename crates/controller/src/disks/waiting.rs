@@ -83,10 +83,9 @@ pub(crate) fn waiting(
         .as_ref()
         .unwrap_or(record)
         .candidates(call);
-    for answer in candidates
-        .iter()
-        .filter(|answer| record.differs(answer.location.copy))
-    {
+    for answer in candidates.iter().filter(|it| {
+        record.differs(it.location.copy) || super::says_it_differs(cluster, &it.location)
+    }) {
         let host = &answer.location.host;
         reason +=
             &format!(" (a verification found that the copy on {host} differs from the owner's)");

@@ -12,7 +12,7 @@ use tidewater_ownership::{
 
 use crate::changes::new_move;
 use crate::cluster::Cluster;
-use crate::{hosts, standbys};
+use crate::{disks, hosts, standbys};
 
 /// How long an owner that counts as up gets to show that it is alive and serving. This is time for
 /// two of its reports.
@@ -84,6 +84,10 @@ pub(crate) fn check_failover<'a>(
     record
         .expect_no_difference(location)
         .map_err(PromotionObstacle::Refused)?;
+    if disks::says_it_differs(cluster, location) {
+        let refusal = Refusal::Differs(location.host.clone());
+        return Err(PromotionObstacle::Refused(refusal));
+    }
     if let Some(why) = standbys::why_unreadable(cluster, location) {
         return Err(PromotionObstacle::Unreadable(why.to_owned()));
     }

@@ -49,7 +49,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachments::Attachments;
 use crate::gaps::Gaps;
-use crate::ids::{CopyId, Epoch, HostName, Position};
+use crate::ids::{CopyId, Epoch, HostName, Position, Sequence};
 use crate::machine::ownership::{DurableEpochs, Validity};
 use crate::record::{CopyLocation, DiskRecord, KeepReason, Origin, UnixSeconds};
 
@@ -247,6 +247,15 @@ impl Answer {
 
     fn has_owned(&self) -> bool {
         self.epochs.won > Epoch::UNINITIALIZED
+    }
+
+    /// An owner whose image was put back from a backup claims no write of its epoch, although its other files know of
+    /// some. That counts even if nobody else remembers them.
+    fn distrusts_its_image(&self) -> bool {
+        let (claimed, known) = (self.position, self.furthest);
+        self.has_owned()
+            && (claimed.epoch, claimed.sequence) == (known.epoch, Sequence::ZERO)
+            && known > claimed
     }
 
     /// A source opens its gate again only once its handoff cannot succeed.

@@ -234,6 +234,7 @@ impl DiskRecord {
         };
         let is_behind = epoch < self.known_epoch()
             || self.witnesses(owner, call).any(has_later_epoch)
+            || (self.doubts(owner) && owner.distrusts_its_image())
             || (self.doubts(owner) && owner.position < self.known_position(owner, call));
         if is_behind {
             return Some(Obstacle::Behind(owner.location.host.clone()));

@@ -28,6 +28,7 @@ mod tail;
 
 pub use change_log::StandbyChanges;
 pub use group::{CommonPoint, StandbyGroup};
+pub use patience::PointKeeper;
 pub(crate) use patience::UnreadableTimes;
 pub use pins::pin_files;
 pub(crate) use pins::remove_pins;

@@ -3,6 +3,8 @@
 //! A bad sector in a standby's files costs its recovery point or its pins, and those may be all that is left of
 //! the disk. A cable or a controller that fails some reads for a few seconds looks the same at first. So such an
 //! error counts as damage only once it has lasted. Until then the step fails, is reported, and is tried again.
+//!
+//! No time proves that a fault will not end. So the recovery point also stays until a [`PointKeeper`] lets it go.
 
 use std::collections::HashMap;
 use std::io;
@@ -21,7 +23,20 @@ const PAUSES_MIN: u32 = 5;
 
 /// How long each copy on a file system has been held up by an unreadable block, and when it last tried. It is
 /// kept outside the copies, because such a block can also keep one from being opened.
-pub(crate) type UnreadableTimes = Mutex<HashMap<CopyId, (Duration, Instant)>>;
+pub(crate) type UnreadableTimes = Mutex<HashMap<CopyId, FailedTries>>;
+
+#[derive(Debug)]
+pub(crate) struct FailedTries {
+    lasted: Duration,
+    last_at: Instant,
+    ran_out_at: Option<Instant>,
+}
+
+/// Whoever knows what else is left of the disks on one file system.
+pub trait PointKeeper: std::fmt::Debug + Send + Sync {
+    /// Whether `copy`, whose recovery point has counted as unreadable `since` then, may give that up. This never waits.
+    fn may_give_up(&self, copy: CopyId, since: Instant) -> bool;
+}
 
 /// Decides whether one copy's unreadable blocks are damage.
 #[derive(Clone, Debug)]
@@ -33,28 +48,56 @@ pub(super) struct Patience {
 impl Patience {
     /// Returns `error`, unless it reports a bad sector too early. It is then replaced by one that is not damage.
     pub(super) fn judge(&self, error: io::Error) -> io::Error {
-        let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
-        let Some(&VolumeError::Corrupt(Corruption::BadSector { offset })) = cause else {
+        match bad_sector(&error) {
+            Some(offset) if !self.has_run_out() => VolumeError::UnreadableForNow { offset }.into(),
+            _ => error,
+        }
+    }
+
+    /// Like [`Patience::judge`], for a bad sector that would cost a standby its recovery point.
+    pub(super) fn judge_for_point(&self, error: io::Error) -> io::Error {
+        let Some(offset) = bad_sector(&error) else {
             return error;
         };
-        match self.has_run_out() {
-            false => VolumeError::UnreadableForNow { offset }.into(),
+        let Some(ran_out_at) = self.note_failure() else {
+            return VolumeError::UnreadableForNow { offset }.into();
+        };
+        let reserve = self.directory.reserve();
+        match (reserve.point_keeper.get()).is_none_or(|it| it.may_give_up(self.copy, ran_out_at)) {
             true => error,
+            false => VolumeError::PointUnreadable { offset }.into(),
         }
     }
 
     /// Records a failed try, and returns whether the tries have failed for long enough to give up.
     pub(super) fn has_run_out(&self) -> bool {
+        self.note_failure().is_some()
+    }
+
+    /// Records a failed try, and returns since when the tries have failed for long enough.
+    fn note_failure(&self) -> Option<Instant> {
         let reserve = self.directory.reserve();
         let (limit, now) = (self.directory.limits().unreadable_time, Instant::now());
         let mut times = reserve.unreadable_times.lock();
-        let (lasted, tried_at) = times.entry(self.copy).or_insert((Duration::ZERO, now));
-        *lasted += (now - std::mem::replace(tried_at, now)).min(limit / PAUSES_MIN);
-        *lasted >= limit
+        let tries = times.entry(self.copy).or_insert(FailedTries {
+            lasted: Duration::ZERO,
+            last_at: now,
+            ran_out_at: None,
+        });
+        tries.lasted += (now - std::mem::replace(&mut tries.last_at, now)).min(limit / PAUSES_MIN);
+        (tries.lasted >= limit).then(|| *tries.ran_out_at.get_or_insert(now))
     }
 
     /// Records that the copy has read all that it needs.
     pub(super) fn reset(&self) {
         (self.directory.reserve().unreadable_times.lock()).remove(&self.copy);
+    }
+}
+
+/// Returns the offset of the bad sector that `error` reports.
+fn bad_sector(error: &io::Error) -> Option<u64> {
+    match error.get_ref()?.downcast_ref()? {
+        VolumeError::Corrupt(Corruption::BadSector { offset }) => Some(*offset),
+        _ => None,
     }
 }

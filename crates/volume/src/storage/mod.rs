@@ -270,7 +270,12 @@ pub type FileTime = (i64, u32);
 /// Whether `time` is `other`, perhaps rounded down. A file system that a file is copied to may round its
 /// times, and so may a program that puts them back after it has read the file.
 pub(crate) fn is_same_time(time: FileTime, other: FileTime) -> bool {
-    const STEPS_NANOS: [u32; 5] = [1, 100, 1_000, 1_000_000, 1_000_000_000];
+    is_same_moment(time, other) || time == (other.0, 0)
+}
+
+/// Like [`is_same_time`], for a time that is to prove that no write has followed. A whole second leaves room for many.
+pub(crate) fn is_same_moment(time: FileTime, other: FileTime) -> bool {
+    const STEPS_NANOS: [u32; 4] = [1, 100, 1_000, 1_000_000];
     (STEPS_NANOS.iter()).any(|step| time == (other.0, other.1 - other.1 % step))
 }
 

@@ -12,7 +12,7 @@ use super::local::{SPARE_BYTES, Spares};
 use super::overwritten::OverwrittenOnDrive;
 use super::{Allocation, Directory, File, Limits, Metadata, is_out_of_space};
 use crate::error::VolumeError;
-use crate::replica::UnreadableTimes;
+use crate::replica::{PointKeeper, UnreadableTimes};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
 
 /// The name of the reserve's file, in the directory that is given to [`Reserve::open`].
@@ -68,6 +68,8 @@ pub struct Reserve {
     pub(crate) crowded_catch_ups: CrowdedCatchUps,
     /// This is here for the same reason.
     pub(crate) unreadable_times: UnreadableTimes,
+    /// Without one, a standby gives up a recovery point that has stayed unreadable.
+    pub point_keeper: OnceLock<Box<dyn PointKeeper>>,
     /// The space that is given up before any of the reserve or the headroom.
     pub overwritten: OverwrittenOnDrive,
 }

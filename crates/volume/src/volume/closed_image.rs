@@ -11,7 +11,9 @@ use tidewater_ownership::Position;
 
 use crate::image::Image;
 use crate::state::{IDENTITY_FILE, Identity, State};
-use crate::storage::{Directory, FileTime, Slot, is_corrupt, is_earlier, is_same_time};
+use crate::storage::{
+    Directory, FileTime, Slot, is_corrupt, is_earlier, is_same_moment, is_same_time,
+};
 
 const CLOSED_FILE: &str = "closed";
 
@@ -77,17 +79,26 @@ pub(super) fn store(
     Slot::create(directory, Path::new(CLOSED_FILE), &closed).map(drop)
 }
 
+fn load(directory: &dyn Directory) -> io::Result<Option<ClosedImage>> {
+    match Slot::open(directory, Path::new(CLOSED_FILE)) {
+        Err(error) if is_corrupt(&error) => Ok(None),
+        found => Ok(found?.map(|(_, stored)| stored)),
+    }
+}
+
+/// Whether the image has the time that an orderly close has stored, in these files or in those that they were copied from.
+pub(crate) fn is_as_closed(directory: &dyn Directory, identity: &Identity) -> io::Result<bool> {
+    let both = load(directory)?.zip(directory.metadata(&identity.image));
+    Ok(both.is_some_and(|(then, now)| is_same_moment(now.modified, then.modified)))
+}
+
 /// Returns what has been done to the image alone since the copy was closed, if that can be told.
 pub(super) fn find_edit(
     directory: &dyn Directory,
     identity: &Identity,
     state: &State,
 ) -> io::Result<Option<Edit>> {
-    let stored = match Slot::<ClosedImage>::open(directory, Path::new(CLOSED_FILE)) {
-        Err(error) if is_corrupt(&error) => None,
-        found => found?.map(|(_, stored)| stored),
-    };
-    let Some((then, now)) = stored.zip(describe(directory, identity, state)) else {
+    let Some((then, now)) = load(directory)?.zip(describe(directory, identity, state)) else {
         return Ok(None);
     };
     let is_alone = then.identity == now.identity && then.position == now.position;

@@ -2,7 +2,7 @@
 
 mod attributes;
 mod backups;
-mod closed_image;
+pub(crate) mod closed_image;
 mod committing;
 mod image_file;
 pub(crate) mod in_place;

@@ -3,7 +3,8 @@ again, and the disk is forced to start on birch while the controller's clock is 
 
 When ash returns, birch must go on serving its flushed write, ash must not serve, and ash's copy must be kept. With `same`, the clock stands still, so both
 get the same epoch. With `cold`, the registry restarts as ash returns, and with `cold lost` it is lost a third time.
-The disk may then wait for the operator's choice. With `control`, the clock is right. Needs libfaketime."""
+The disk may then wait for the operator's choice. With `alone`, it is lost a third time while birch is down, and ash must not serve by itself.
+With `control`, the clock is right. Needs libfaketime."""
 import sys
 
 sys.path.insert(0, 'lab/defects')
@@ -19,6 +20,10 @@ def force_start(host, clock, value):
     assert until(lambda: host.write(value)); print(copies())
 still = time.strftime('%Y-%m-%d %H:%M:%S', time.localtime(time.time() + 60)) if 'same' in sys.argv else None
 force_start(ash, still or '+2h', NEW); force_start(birch, still or ('+2h' if 'control' in sys.argv else '+1h'), OTHER)
+if 'alone' in sys.argv:
+    ctl.kill(); birch.kill(); shutil.rmtree(f'{ctl.dir}/store'); ctl.start(); ash.start(); hosts_up(ash)
+    assert until(lambda: ash.read() is not None or 'disk_waiting' in alerts(), 60)
+    verdict(until(lambda: ash.read() == NEW, 10), f'the disk gives {NEW} for {OTHER}, and no operator has chosen that', 'the disk waits')
 if 'cold' in sys.argv: ctl.kill(); shutil.rmtree(f'{ctl.dir}/store') if 'lost' in sys.argv else None; ash.start(); time.sleep(1); ctl.start()
 else: ash.start()
 hosts_up(ash, birch); time.sleep(15); print(copies(), tw('alerts'))

@@ -131,6 +131,7 @@ pub(crate) fn start(
         backups: OpenBackups::default(),
         lent: Arc::default(),
         verifications: watch::Sender::default(),
+        differed_in: None.into(),
         provisioning_due: Default::default(),
         repairing: Default::default(),
         migrating: Default::default(),

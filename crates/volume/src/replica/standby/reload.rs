@@ -5,6 +5,8 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
+use tidewater_ownership::Epoch;
+
 use super::old_journal::JOURNAL_FILES;
 use super::{Folder, Inner, Points, Replica, StagingArea, expect_room};
 use crate::replica::log::{LOG_FILES, StandbyLog};
@@ -53,18 +55,23 @@ impl Replica {
             StagingArea::Log(log) => self.empty_log(folder, log),
             _ => self.apply_files_to_image(folder, staging),
         };
-        let (point, area) = match applied.map_err(|error| self.patience.judge(error)) {
+        let is_untouched = matches!(
+            staging,
+            Staging::Spill {
+                is_sealed: false,
+                ..
+            }
+        );
+        let is_owner = self.state.get().epochs.won > Epoch::UNINITIALIZED;
+        let judge = |error| match is_untouched || is_owner {
+            true => self.patience.judge(error),
+            false => self.patience.judge_for_point(error),
+        };
+        let (point, area) = match applied.map_err(judge) {
             Ok((applied, area)) => (applied.or(point), area),
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby's staging is damaged; it will be compared by hash");
                 self.has_dropped_damage.store(true, SeqCst);
-                let is_untouched = matches!(
-                    staging,
-                    Staging::Spill {
-                        is_sealed: false,
-                        ..
-                    }
-                );
                 let point = point.filter(|_| is_untouched);
                 if point.is_none() {
                     folder
