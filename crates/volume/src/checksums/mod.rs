@@ -44,10 +44,11 @@ use self::sums::{Sums, SumsChange};
 use self::upkeep::Upkeep;
 use crate::error::VolumeError;
 use crate::image::Image;
+use crate::state::Identity;
 use crate::storage::{
-    Directory, File, HOLE_MAP_FILE, RangeLock, is_corrupt, is_out_of_space, unblock,
+    Directory, File, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space, unblock,
 };
-use crate::units::{BLOCK_BYTES, BlockRange, Runs, block_count};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
 
 const LOG_FILE: &str = "sums.log";
@@ -148,6 +149,29 @@ impl Checksums {
             log: Mutex::new(log),
             state: Arc::new(Mutex::new(state)),
         })
+    }
+
+    /// Whether the `wrong` bytes of the closed image in `file` are its drive's damage, and no sign of an older image.
+    ///
+    /// Their contents cannot tell. But no program has written to the image if its last change is earlier than
+    /// the log's. Should the clock mislead, every block has a checksum, so no older one is served. It blocks.
+    pub(crate) fn explain(
+        directory: &Arc<dyn Directory>,
+        identity: &Identity,
+        file: &Arc<dyn File>,
+        wrong: &[ByteRange],
+    ) -> io::Result<bool> {
+        let log = directory.metadata(Path::new(LOG_FILE));
+        let times = directory.metadata(&identity.image).zip(log);
+        if times.is_none_or(|(image, log)| image.changed >= log.modified) {
+            return Ok(false);
+        }
+        let sums = Self::open(directory, &identity.name, Arc::clone(file))?;
+        let fails_check = |bytes: &ByteRange| {
+            let read = block_on(sums.read_with_sums(BlockRange::covering(bytes.clone())));
+            read.is_ok_and(|(_, found, right)| found != right)
+        };
+        Ok(wrong.iter().all(fails_check) && !sums.has_unproven_blocks())
     }
 
     /// Durably removes any checksums, which must happen before their image is changed without them.

@@ -50,7 +50,7 @@ pub(crate) use batch::{PIECE_BYTES_MAX, Patience};
 pub use cut::take_cut;
 pub use peer_tracker::{CopyBatch, PeerTracker};
 pub(crate) use recovery::discard_logs;
-pub(crate) use samples::lacks_durable_write;
+pub(crate) use samples::lacking_durable_writes;
 pub use tracker::{Tracker, TrackerTask};
 
 /// The file of an owner's log.

@@ -101,14 +101,14 @@ impl Sampler {
     }
 }
 
-/// Whether `image` lacks a write that the logs know it to have held durably. Call this before recovery.
+/// Returns the sampled writes that `image` lacks, although the logs know it to have held them durably. Call this before recovery.
 /// What cannot be read proves nothing, and is left for recovery to deal with.
-pub(crate) fn lacks_durable_write(
+pub(crate) fn lacking_durable_writes(
     directory: &dyn Directory,
     state: &State,
     image: &Image,
     files: FileEvidence,
-) -> io::Result<bool> {
+) -> io::Result<Vec<ByteRange>> {
     let (mut samples, indexed) = read(directory, state).unwrap_or_default();
     samples.retain(|sample| {
         let ByteRange { start, end } = sample.bytes;
@@ -119,14 +119,13 @@ pub(crate) fn lacks_durable_write(
         // Reading the log syncs it, and a failed sync must not be passed over.
         let records = read_log(directory, state, indexed, indexed)
             .and_then(|records| Ok(records.ok_or(VolumeError::LogDamaged)?));
-        if files == FileEvidence::Replaced && records.as_ref().is_err_and(is_log_damaged) {
-            return Ok(true);
-        }
-        for record in records? {
-            samples.retain(|sample| !sample.touches(&record.header.blocks()));
+        if files != FileEvidence::Replaced || !records.as_ref().is_err_and(is_log_damaged) {
+            for record in records? {
+                samples.retain(|sample| !sample.touches(&record.header.blocks()));
+            }
         }
     }
-    Ok(!samples.is_empty())
+    Ok(samples.into_iter().map(|sample| sample.bytes).collect())
 }
 
 /// Returns the last samples in the change index, but for those that a later batch in it may have overwritten.

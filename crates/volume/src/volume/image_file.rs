@@ -21,7 +21,7 @@ use crate::image::Image;
 use crate::replica::remove_pins;
 use crate::state::{Cache, Identity, Staging, StateFile};
 use crate::storage::{Directory, File, Word};
-use crate::tracking::{discard_logs, lacks_durable_write};
+use crate::tracking::{discard_logs, lacking_durable_writes};
 
 /// Whether an image fits the copy's other files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,13 +79,22 @@ pub(super) fn open(
         && (!may_be_out_of_step(identity, files) || doubt.was_only_image_replaced());
     let is_live_owner =
         stored.epochs.won > Epoch::UNINITIALIZED && stored.epochs.validity == Validity::Live;
+    let has_checksums = directory.limits().keeps_checksums && !needs_counter;
+    // Files that were copied while in use may each be from another moment, and sound blocks would then look damaged.
+    let were_copied = [files, doubt.evidence()].contains(&FileEvidence::Replaced);
     let lacks_write = is_live_owner && are_logs_current && {
         let image = Image::new(Arc::clone(&file), stored.size_bytes, None);
         // An operator may overwrite the last write of an imported file, but that changes the file's time.
         let is_refused = sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
         let must_hold_last_write = !is_in_place || (is_refused && is_as_closed);
-        lacks_durable_write(directory, &state.get(), &image, files)?
-            || (must_hold_last_write && last_write::is_lacking(directory, &image)?)
+        let mut lacking = lacking_durable_writes(directory, &state.get(), &image, files)?;
+        if must_hold_last_write {
+            lacking.extend(last_write::lacking(directory, &image)?);
+        }
+        // Only an image that keeps its checksums below can go on with a damaged block.
+        let may_be_damage = has_checksums && !were_copied && edit.is_none();
+        !(lacking.is_empty()
+            || (may_be_damage && Checksums::explain(shared_directory, identity, &file, &lacking)?))
     };
     let is_rolled_back = is_overwritten || lacks_write || (needs_counter && sync_counter.is_none());
     if is_rolled_back {
@@ -142,9 +151,6 @@ pub(super) fn open(
     } else {
         Fit::Matches
     };
-    let has_checksums = directory.limits().keeps_checksums && !needs_counter;
-    // Files that were copied while in use may each be from another moment, and sound blocks would then look damaged.
-    let were_copied = [files, doubt.evidence()].contains(&FileEvidence::Replaced);
     if !has_checksums || fit != Fit::Matches || were_copied {
         Checksums::forget(directory)?;
     }

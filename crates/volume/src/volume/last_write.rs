@@ -125,8 +125,8 @@ impl Volume {
     }
 }
 
-/// Whether `image` lacks the sampled write. What the image cannot read proves nothing.
-pub(super) fn is_lacking(directory: &dyn Directory, image: &Image) -> io::Result<bool> {
+/// Returns the sampled write, if `image` lacks it. What the image cannot read proves nothing.
+pub(super) fn lacking(directory: &dyn Directory, image: &Image) -> io::Result<Option<ByteRange>> {
     let name = Path::new(LAST_WRITE_FILE);
     let stored = match Slot::<Option<HashedBlock>>::open(directory, name) {
         Err(error) if is_corrupt(&error) => {
@@ -137,20 +137,17 @@ pub(super) fn is_lacking(directory: &dyn Directory, image: &Image) -> io::Result
         }
         found => found?.and_then(|(_, stored)| stored),
     };
-    Ok(
-        stored.is_some_and(|(SampledBlock { bytes, checksum }, hash)| {
-            let differs = |data: Vec<u8>| {
-                crc(&data) != checksum || hash.is_some_and(|it| it != data_hash(&data))
-            };
-            let is_possible = !bytes.is_empty()
-                && bytes.start.is_multiple_of(BLOCK_BYTES)
-                && bytes.end
-                    == image
-                        .size_bytes()
-                        .min(bytes.start.saturating_add(BLOCK_BYTES));
-            is_possible && (image.read(bytes)).is_ok_and(differs)
-        }),
-    )
+    Ok(stored.and_then(|(SampledBlock { bytes, checksum }, hash)| {
+        let differs =
+            |data: Vec<u8>| crc(&data) != checksum || hash.is_some_and(|it| it != data_hash(&data));
+        let is_possible = !bytes.is_empty()
+            && bytes.start.is_multiple_of(BLOCK_BYTES)
+            && bytes.end
+                == image
+                    .size_bytes()
+                    .min(bytes.start.saturating_add(BLOCK_BYTES));
+        (is_possible && (image.read(bytes.clone())).is_ok_and(differs)).then_some(bytes)
+    }))
 }
 
 /// Durably removes the sample of an earlier process, which must happen before the image is written.

@@ -1,13 +1,17 @@
 """A lone disk's drive flips a bit in the block that was written last, long afterwards, and its host then loses power.
 The disk must come back, and only reads of that block may fail.
 
-With `control` the bit is in another block."""
+With `control` the bit is in another block. With `busy` the guest writes elsewhere just before the power fails."""
+import sys
+
 from checksum_rig import *
 
 AT, data = MIB, random.randbytes(8 * MIB)
 hosts('ash', 'ash'); ash = H['ash']; tw('disk create db --size 8M --host ash'); put('db', data)
 last = AT + 4096 * IS_CONTROL; put('db', data[last:last + 4096], last)
-time.sleep(32); rot('db', 'ash', AT + 100); ash.power_off(); ash.boot(); time.sleep(4)
+time.sleep(32); rot('db', 'ash', AT + 100)
+if 'busy' in sys.argv: guest('db').pwrite(data[:4096], 0)
+ash.power_off(); ash.boot(); time.sleep(4)
 if 'copy_quarantined' not in alerts():
     assert get('db', 4096, AT) is None and get('db', 4096, 0) == data[:4096]
     verdict(False, '', 'only the damaged block fails')
