@@ -8,7 +8,7 @@ use crate::drive_queue::{CopyQueue, DriveQueue};
 use crate::image::Image;
 use crate::replica::SnapshotReader;
 use crate::storage::{Directory, File, expect_room};
-use crate::units::{ByteRange, pieces};
+use crate::units::{BLOCK_BYTES, ByteRange, pieces};
 use crate::write_op::WriteOp;
 
 /// An image in a directory that holds no copy yet. Every method blocks.
@@ -55,17 +55,21 @@ impl NewImage {
         if snapshot.image().may_have_lost_blocks() {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        self.share_from(snapshot.image().file(), bytes.clone())?;
-        // The new disk's checksums will take its blocks as they are.
+        let file = snapshot.image().file();
+        // The new disk's checksums will take its blocks as they are. A check after the sharing would
+        // miss a block that has been repaired in between.
         if snapshot
             .image()
             .checksums()
             .is_some_and(|it| it.is_started())
         {
+            // This saves the check on a file system that cannot share.
+            self.share_from(file, bytes.start..bytes.end.min(bytes.start + BLOCK_BYTES))?;
             for piece in pieces(bytes.clone(), 8 << 20) {
                 (snapshot.image()).read_all(&Vec::from_iter(pieces(piece, 1 << 20)))?;
             }
         }
+        self.share_from(file, bytes.clone())?;
         // A block is saved before it changes. So each one that was shared too late is listed by now,
         // unless the reader has been disconnected.
         for piece in (snapshot.saved_in(&bytes)).flat_map(|run| pieces(run, 1 << 20)) {
@@ -117,3 +121,6 @@ impl NewImage {
         self.image.sync()
     }
 }
+
+#[cfg(test)]
+mod tests;
