@@ -496,6 +496,34 @@ fn no_repair_undoes_a_flushed_write_to_a_part_of_the_block() {
 }
 
 #[test]
+fn the_error_of_a_damaged_block_names_its_checksum() {
+    let host = Host::filled();
+    host.flip(0);
+    let error = host.read(0).unwrap_err().to_string();
+    assert!(error.contains("fails its checksum"), "{error}");
+}
+
+#[test]
+fn a_partly_overwritten_block_takes_only_its_other_sectors_from_a_current_copy() {
+    seeds(0..20, || {
+        let mut host = Host::filled();
+        let stale = host.read(0).unwrap();
+        for offset in [100, 2000] {
+            host.disk.damage(Path::new(IMAGE), offset);
+        }
+        let write = noise(0..512);
+        host.commit(&write);
+        let right = [write.payload(), &stale[512..]].concat();
+        assert!(!host.sums().accept_current(0, &stale, true).unwrap());
+        assert!(!host.sums().accept_current(0, &[], true).unwrap());
+        assert!(!host.sums().accept_current(0, &right, false).unwrap());
+        assert!(host.sums().accept_current(0, &right, true).unwrap());
+        host.crash();
+        assert!(host.read(0).unwrap() == right);
+    });
+}
+
+#[test]
 fn a_damaged_block_is_sound_once_each_of_its_sectors_has_been_written() {
     seeds(0..20, || {
         let host = Host::filled();

@@ -133,10 +133,18 @@ async fn fetch_from(
         let (_, PeerResponse::Blocks(found)) = dial(&copy.context, other, &hello).await? else {
             return Err(ReadError::UnexpectedResponse);
         };
+        let is_newest_point = found.len() > wanted.len();
+        // The standby may have writes that are still staged here, and a snapshot must not see those early.
+        let may_replace = is_current
+            && is_newest_point
+            && !copy.volume.differences().get().contains(&other.copy)
+            && applies_staged(&copy.volume).await;
         for (&block, data) in wanted.iter().zip(found) {
             let repair = move |sums: &Checksums| {
-                Ok((is_current && sums.accept_if_equal(block, &data)?)
-                    || sums.repair(block, data.into())?)
+                Ok(
+                    (is_current && sums.accept_current(block, &data, may_replace)?)
+                        || sums.repair(block, data.into())?,
+                )
             };
             if run(sums, repair).await? {
                 let offset = block * BLOCK_BYTES;
@@ -145,6 +153,12 @@ async fn fetch_from(
         }
     }
     Ok(())
+}
+
+/// Brings every write so far into the image, and returns whether that has succeeded.
+async fn applies_staged(volume: &Volume) -> bool {
+    let tracker = volume.tracker();
+    unblock(move || tracker.is_some_and(|it| it.apply_staged().is_ok())).await
 }
 
 /// Returns whether `other` is a standby that soon has every write so far.
@@ -159,7 +173,8 @@ async fn catches_up(copy: &LocalCopy, other: &CopyLocation) -> bool {
     false
 }
 
-/// Returns what `volume` holds in each of `blocks`, or nothing where it cannot read that. It blocks.
+/// Returns what `volume` holds in each of `blocks`, or nothing where it cannot read that. One more empty block
+/// follows if they are from a standby's newest recovery point. It blocks.
 pub(crate) fn lend_blocks(volume: &Volume, blocks: &[u64]) -> Vec<Vec<u8>> {
     // A standby's image may lack its newest recovery point.
     let snapshot =
@@ -176,7 +191,8 @@ pub(crate) fn lend_blocks(volume: &Volume, blocks: &[u64]) -> Vec<Vec<u8>> {
             None => volume.image().read(bytes).ok(),
         }
     };
-    Vec::from_iter((blocks.iter().take(LENT_BLOCKS_MAX)).map(|it| read(it).unwrap_or_default()))
+    let found = (blocks.iter().take(LENT_BLOCKS_MAX)).map(|it| read(it).unwrap_or_default());
+    Vec::from_iter(found.chain(snapshot.is_some().then(Vec::new)))
 }
 
 impl LocalCopy {

@@ -290,6 +290,7 @@ pub enum PeerResponse {
     /// The copy's latest epoch, and the caller's stamp, unless that cannot be told.
     Stamp(Option<(Epoch, Stamp)>),
     /// The data of each of the first blocks that were asked for. It is empty if the copy cannot read it.
+    /// One more empty block follows if they are from a standby's newest recovery point.
     Blocks(Vec<Vec<u8>>),
 }
 

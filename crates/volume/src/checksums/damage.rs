@@ -27,10 +27,14 @@ impl BlockDamage {
     /// The checksum alone is not enough. A write that changes nothing in the image, as one that is replayed does,
     /// leaves `right` as it was, and a replica that lacks this write would then undo it.
     pub(super) fn is_repaired_by(self, data: &[u8], present: &[u8]) -> bool {
+        sums_of([data]) == [self.right] && !self.would_undo_write(data, present)
+    }
+
+    /// Whether `data` differs from `present` in a sector that has been overwritten.
+    pub(super) fn would_undo_write(self, data: &[u8], present: &[u8]) -> bool {
         let sectors = |block| <[u8]>::chunks(block, in_memory(SECTOR_BYTES));
         let mut pairs = sectors(data).zip(sectors(present)).enumerate();
-        sums_of([data]) == [self.right]
-            && pairs.all(|(sector, (new, old))| self.overwritten >> sector & 1 == 0 || new == old)
+        pairs.any(|(sector, (new, old))| self.overwritten >> sector & 1 == 1 && new != old)
     }
 }
 

@@ -32,14 +32,16 @@ struct Edge {
     found: Option<u32>,
 }
 
-/// Returns what Linux reports for a block that fails a drive's own integrity check. It counts as a bad sector.
-fn mismatch() -> io::Error {
-    io::Error::from_raw_os_error(libc::EILSEQ)
-}
+/// The error of a read that has met a damaged block. It counts as a bad sector, and a controller knows a
+/// drive's errors by the system's words.
+#[derive(Debug, thiserror::Error)]
+#[error("a block of the image fails its checksum (Input/output error)")]
+struct Mismatch;
 
-/// Whether `error` says that a block has failed its checksum.
+/// Whether `error` says that a block has failed its checksum, or a drive's own integrity check.
 pub fn is_mismatch(error: &io::Error) -> bool {
     error.raw_os_error() == Some(libc::EILSEQ)
+        || error.get_ref().is_some_and(|it| it.is::<Mismatch>())
 }
 
 impl Checksums {
@@ -175,7 +177,7 @@ impl Checksums {
         // These fail if the drive has dropped its cache, and old data is then no damage.
         self.image()?.check_readable()?;
         self.settle_damage()?;
-        Err(mismatch())
+        Err(io::Error::other(Mismatch))
     }
 
     /// A read holds no range while its caller may stop polling it, for example to block on another read. A write

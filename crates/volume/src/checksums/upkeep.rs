@@ -361,19 +361,35 @@ impl Checksums {
         Ok(right)
     }
 
-    /// Ends the damage of a partly overwritten `block` if it now holds `data`, and returns whether it does. No checksum
-    /// can show that a write has replaced the wrong sectors, so `data` must be from a copy that has checked it, and that
-    /// has every write from before the damage was found.
-    pub fn accept_if_equal(&self, block: u64, data: &[u8]) -> io::Result<bool> {
+    /// Ends the damage of a partly overwritten `block` by making it `data`, and returns whether it has. That takes
+    /// agreement in the overwritten sectors, or in all unless this `may_replace` the others.
+    ///
+    /// No checksum is known for such a block. So `data` must be from a copy that has checked it, that has every write
+    /// from before the damage was found, and that has none which this image has yet to get.
+    pub fn accept_current(&self, block: u64, data: &[u8], may_replace: bool) -> io::Result<bool> {
         let _upkeep = self.lock_upkeep()?;
         let blocks = BlockRange::single(block);
         let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
         let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
         block_on(range.granted());
-        if !self.is_partly_overwritten(block)
-            || block_on(Arc::clone(&self.file).submit(Operation::Read(bytes)))?[..] != *data
-        {
+        let damage = self.state.lock().damaged.get(&block).copied();
+        let Some(damage) = damage.filter(|it| it.overwritten != 0) else {
             return Ok(false);
+        };
+        let read = || block_on(Arc::clone(&self.file).submit(Operation::Read(bytes.clone())));
+        let present = read()?;
+        if present[..] != *data {
+            let is_lost = self.image()?.lost_in(bytes.start, data).next().is_some();
+            let fits = data.len() == present.len() && !damage.would_undo_write(data, &present);
+            if !may_replace || !fits || is_lost {
+                return Ok(false);
+            }
+            let write = Operation::write(bytes.start, Bytes::copy_from_slice(data));
+            block_on(Arc::clone(&self.file).submit(write))?;
+            // The drive has been wrong here before.
+            if read()?[..] != *data {
+                return Ok(false);
+            }
         }
         let (mut state, sums) = (self.state.lock(), sums_of([data]));
         state.change(SumsChange::Written { first: block, sums });

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tidewater_device::Buffer;
 
 use super::{Directory, File, Operation, block_on};
+use crate::checksums::is_mismatch;
 use crate::units::{BLOCK_BYTES, BlockRange, in_memory, overlap, within};
 
 /// A block counts as a bad sector if the block this far before or after it can be read. The value is a
@@ -25,8 +26,8 @@ const SMALL_FILES_SET_ASIDE_MAX: u64 = 512;
 /// Whether `error` says that the device or the file system cannot read or write some blocks. Direct I/O
 /// passes on the kind of failure that the drive has named.
 pub(crate) fn is_media_error(error: &io::Error) -> bool {
-    const CODES: [i32; 4] = [libc::EIO, libc::ENODATA, libc::EILSEQ, libc::EREMOTEIO];
-    (error.raw_os_error()).is_some_and(|code| CODES.contains(&code))
+    const CODES: [i32; 3] = [libc::EIO, libc::ENODATA, libc::EREMOTEIO];
+    (error.raw_os_error()).is_some_and(|code| CODES.contains(&code)) || is_mismatch(error)
 }
 
 /// Fills `buffer` from `offset` on, with zeroes for bad sectors, and returns the numbers of their blocks.
