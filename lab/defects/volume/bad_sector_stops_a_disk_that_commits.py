@@ -1,6 +1,6 @@
 """A disk has no replica and no backup, and its guest commits, so it has a log. One write meets a sector that the drive cannot write. Writes
 to other blocks must go on, as they do in `control`, where the guest has not been committing. In `default` the agent lacks --log-commits.
-In `part` the write covers only one sector of its block."""
+In `part` the write covers only one sector of its block, and `xfs` after that gives the drive a file system that can share blocks."""
 
 import sys
 
@@ -10,7 +10,7 @@ import rig
 
 if sys.argv[1:] == ["default"]:
     del rig.ENV["TIDEWATER_LOG_COMMITS"]
-ash = drive.Drive("ash")
+ash = drive.Drive("ash", kind="xfs" if "xfs" in sys.argv else "ext4")
 rig.start()
 directory = buffers.create_disk()
 guest = rig.conn("birch", "follow/db")
@@ -24,10 +24,13 @@ if sys.argv[1:] == ["default"]:
         assert drive.flush(guest)
 elif sys.argv[1:] != ["control"]:
     buffers.commit_until_logged(guest, directory, 2)
-if sys.argv[1:] == ["part"]:
+if "part" in sys.argv:
     guest.pwrite(bytes([3]) * 512, 5 * 4096)
 else:
     drive.write(guest, 3, 5)
 assert rig.until(lambda: ash["hits"] > 0, 30)
 has_failed = rig.until(lambda: not drive.write(guest, 4, 9), 5)
+if "part" in sys.argv and not has_failed:
+    assert drive.flush(guest)
+    drive.verdict(guest.pread(4096, 5 * 4096) != bytes([3]) * 512 + bytes([1]) * 3584, "the moved block is wrong", "the block was moved")
 drive.verdict(has_failed, "one bad sector makes writes to other blocks fail", "only the write to the bad sector failed")

@@ -115,12 +115,13 @@ impl Image {
     }
 
     /// Writes the block at `offset` to another place on the drive. Its old contents go first, so `data`
-    /// must be durable elsewhere.
+    /// must be durable elsewhere. Unless it `may_punch`, this fails where the block would be a hole for a moment.
     pub(crate) fn relocate(
         &self,
         directory: &dyn Directory,
         offset: u64,
         data: Bytes,
+        may_punch: bool,
     ) -> io::Result<()> {
         // Each try that fails takes one bad block out of use.
         let mut tries =
@@ -129,6 +130,8 @@ impl Image {
         directory.remove(Path::new(TRIAL_FILE))?;
         if matches!(shared, Some(Ok(()))) {
             return Ok(());
+        } else if !may_punch {
+            return Err(rustix::io::Errno::IO.into());
         }
         let write = WriteOp::Data { offset, data };
         let replace = || {

@@ -1,18 +1,19 @@
 //! What becomes of a write that the image refuses because of a bad sector.
 //!
-//! An open copy moves a block to another place on the drive, if the write replaces all of it. Otherwise it leaves the
-//! write to recovery. That gives up one that was never flushed, as after a failed sync. One in the log may have been
-//! flushed, so its block is moved.
+//! An open copy moves a block to another place on the drive, if the write replaces all of it or the file system can
+//! share blocks. Otherwise it leaves the write to recovery. That gives up one that was never flushed, as after a
+//! failed sync. One in the log may have been flushed, so its block is moved.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use tidewater_bitmap::RangeSet;
 use tidewater_device::SECTOR_BYTES;
 
 use crate::image::{Image, TRIAL_FILE};
 use crate::state::{Cache, StateFile};
-use crate::storage::{Directory, Operation, Slot, block_on, is_media_error};
+use crate::storage::{Directory, File, Operation, Slot, block_on, is_media_error};
 use crate::units::{BLOCK_BYTES, in_memory, pieces, within};
 use crate::write_op::WriteOp;
 
@@ -41,13 +42,16 @@ pub(super) fn apply_unflushed(
     state.update(|state| state.cache = Cache::Lost)
 }
 
-/// Makes the writes of the log that has this `salt` durable in the image.
+/// Makes the writes of the log that has this `salt` durable in the image. If that `has_readers`, no byte that
+/// the writes leave alone is a hole even for a moment.
 pub(super) fn apply_committed(
     directory: &dyn Directory,
     image: &Arc<Image>,
     salt: u64,
     mut writes: Vec<WriteOp>,
+    has_readers: bool,
 ) -> io::Result<()> {
+    let written = RangeSet::from_iter(writes.iter().map(WriteOp::bytes));
     let name = Path::new(RELOCATION_FILE);
     let stored = Slot::<Relocation>::open(directory, name)?.map(|(_, stored)| stored);
     let has_file = stored.is_some();
@@ -75,7 +79,8 @@ pub(super) fn apply_committed(
         (writes.iter()).for_each(|write| write.overlay(&mut data, block.start));
         let relocation: Relocation = (salt, block.start, data);
         Slot::create(directory, name, &relocation)?;
-        image.relocate(directory, block.start, relocation.2.into())?;
+        let may_punch = !has_readers || written.overlapping(block.clone()).eq([block.clone()]);
+        image.relocate(directory, block.start, relocation.2.into(), may_punch)?;
         image.sync()?;
     }
     if has_file || !lacking.is_empty() {
@@ -84,25 +89,29 @@ pub(super) fn apply_committed(
     Ok(())
 }
 
-/// Whether bad sectors keep `writes` from an open copy's image, and only in blocks that they replace as a whole. A
+/// Whether bad sectors keep `writes` from an open copy's image, and their blocks can be moved. Without sharing, a
 /// block is a hole for a moment as it is moved, and a reader must not see that in a part which no write covers.
 pub(super) fn can_move_refused_blocks(
     directory: &dyn Directory,
     image: &Image,
     writes: &[WriteOp],
 ) -> bool {
-    let is_whole = |part: &WriteOp| part.payload().len() as u64 == BLOCK_BYTES;
-    (image.apply_around_bad_sectors(writes))
-        .is_ok_and(|lacking| !lacking.is_empty() && lacking.iter().all(is_whole))
-        && takes_new_blocks(directory)
-}
-
-/// Whether the drive takes a write elsewhere. This syncs nothing, because a failed sync would cost the guest its writes.
-fn takes_new_blocks(directory: &dyn Directory) -> bool {
+    let lacking = image.apply_around_bad_sectors(writes).unwrap_or_default();
+    if lacking.is_empty() {
+        return false;
+    }
+    let partial = (lacking.iter()).find(|part| part.payload().len() as u64 != BLOCK_BYTES);
+    // This syncs nothing, because a failed sync would cost the guest its writes.
+    let try_out = |trial: Arc<dyn File>| {
+        let write = Operation::write(0, vec![0; in_memory(BLOCK_BYTES)].into());
+        block_on(Arc::clone(&trial).submit(write))?;
+        partial.map_or(Ok(()), |part| {
+            trial.share_from(image.file(), part.blocks().to_bytes(u64::MAX))
+        })
+    };
     let name = Path::new(TRIAL_FILE);
-    let write = Operation::write(0, vec![0; in_memory(BLOCK_BYTES)].into());
-    let written = (directory.create(name)).and_then(|trial| block_on(trial.submit(write)));
-    directory.remove(name).is_ok() && written.is_ok()
+    let tried = directory.create(name).and_then(try_out);
+    directory.remove(name).is_ok() && tried.is_ok()
 }
 
 /// Whether a crash may have come while a block was being moved.
