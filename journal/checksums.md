@@ -169,7 +169,6 @@ So they now change two sectors so that the block keeps its checksum, and no asse
 
 - The rates against 805ffc35 have to be measured on a quiet machine.
 - No tester has put files back from a backup in ways that leave no evidence, which is the likeliest way to a false report.
-- A block that was written in part while it was damaged [is not always repaired](bugs/small-write-makes-a-wholly-damaged-block-irreparable.md).
 - After a crash of a busy disk, damage in a sampled block [passes for a rollback](bugs/flipped-bit-passes-for-a-rollback.md).
 - Torture flips bits only in small disks of their own, and never at the time of another fault.
 - Nothing reads a lone disk in the background, so its damage is found only when something needs the block.

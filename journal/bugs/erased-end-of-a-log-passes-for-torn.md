@@ -1,11 +1,20 @@
-# Two erased blocks at the end of a log pass for a torn record
+# Two erased blocks at the end of a log passed for a torn record
 
-Date: 2027-01-09. Found by: a review of the known issues. Status: open.
+Date: 2027-01-09. Found by: a review of the known issues. Status: fixed.
 
-**How it shows.** The power fails just after a flush, and two blocks of the log's last record then read as zeroes. The disk is served without that write, and with no alert.
+**How it showed.** The power failed just after a flush, and two blocks of the log's last record then read as zeroes. The disk was served without that write, and with no alert.
 
 **Cause.** A power cut in the middle of that record's write leaves the same bytes.
 
-**Fix.** None has been tried. Telling the two apart takes a second durable write before each flush is confirmed.
+**Fix.** After each record with data, and before its flush is answered, the owner durably writes a *receipt* with the record's number to the log's first two blocks (`volume/log/receipt.rs`). A log that lacks a record with a receipt keeps
+its copy from opening, and so does one that has lost both receipts. Version 10 finds records by their heads, so it reads such a log as before.
 
-**Test.** `damaged_log_hides_lost_writes.py erased` is expected to fail.
+More parity or a second copy of each record would have added no wait, but an erasure of one more block would have been just as silent.
+
+**Test.** `no_erased_blocks_of_the_last_commit_and_its_receipts_hide_its_loss` in the simulation erases every subset of those seven blocks. The story is `damaged_log_hides_lost_writes.py erased`.
+The test of any two bad blocks now covers the last record too. The test that counts a commit's writes now expects exactly two.
+
+**Cost.** A commit on a disk with a log takes two durable writes in a row, in place of one. Where the owner's drive is the limit, a guest that waits for each flush therefore gets about half its rate. That was counted, and not timed.
+A disk with no replica and no backup has no log by default, and is as fast as before. A drive that destroys both receipts keeps a crashed copy from opening, although its records may be whole.
+
+**What remains.** A bare record has no receipt, because its flush syncs the image. If both heads of the last one are erased, the owner keeps the data, but a replica may not be sent it.

@@ -17,8 +17,8 @@ use tidewater_volume::storage::Piece;
 use tidewater_volume::{BLOCK_BYTES, Volume, WriteOp, block_on};
 
 const LOG: &str = "log";
-/// The first record of a log has two heads and nothing else.
-const FIRST_BLOCKS: u64 = 2;
+/// A log begins with two receipts, and its first record has two heads and nothing else.
+const FIRST_BLOCKS: u64 = 4;
 /// A frame of [`with_commits`] has a head, two blocks of data, their parity, and the head again.
 const FRAME_BLOCKS: u64 = 5;
 const COMMITS: u8 = 3;
@@ -74,7 +74,7 @@ fn expect_refusal(disk: &Disk) {
 
 /// There is no runtime here, so a change of thread would panic.
 #[test]
-fn a_commit_is_one_durable_write_on_the_guests_own_thread() {
+fn a_commit_is_two_durable_writes_on_the_guests_own_thread() {
     let (_disk, volume) = owner(1 << 20);
     commit(&volume, &data(0, 64 << 10, 1)).unwrap();
     let operations = Rc::new(Cell::new(0));
@@ -95,7 +95,7 @@ fn a_commit_is_one_durable_write_on_the_guests_own_thread() {
             || run(Request::Flush),
         );
         // The simulated drive counts a durable write as a write and a sync.
-        assert_eq!(operations.take(), 2);
+        assert_eq!(operations.take(), 4);
     }
 }
 
@@ -119,13 +119,12 @@ fn damage_to_any_byte_or_any_block_of_the_log_loses_nothing() {
     });
 }
 
-/// Two erased blocks of the last commit cannot be told from a torn write.
 #[test]
 fn any_two_bad_blocks_of_a_commit_are_repaired_or_keep_the_copy_from_opening() {
     let pairs = (0..FRAME_BLOCKS).flat_map(|one| (0..one).map(move |other| [one, other]));
     let mut refusals = 0;
     for (how, commits) in [
-        (BadSector::Erased, COMMITS - 1),
+        (BadSector::Erased, COMMITS),
         (BadSector::Unreadable, COMMITS),
     ] {
         for (frame, pair) in
@@ -146,6 +145,22 @@ fn any_two_bad_blocks_of_a_commit_are_repaired_or_keep_the_copy_from_opening() {
         }
     }
     assert!(refusals > 0);
+}
+
+#[test]
+fn no_erased_blocks_of_the_last_commit_and_its_receipts_hide_its_loss() {
+    let last = FIRST_BLOCKS + FRAME_BLOCKS * u64::from(COMMITS - 1);
+    let blocks = Vec::from_iter((0..2).chain(last..last + FRAME_BLOCKS));
+    for erased in 0..1 << blocks.len() {
+        let (disk, written) = with_commits();
+        for (_, block) in (blocks.iter().enumerate()).filter(|(bit, _)| erased >> bit & 1 == 1) {
+            disk.spoil(LOG.as_ref(), *block, BadSector::Erased);
+        }
+        match reopen(&disk, Fault::PowerCut) {
+            Ok(volume) => assert!(contents(&volume) == written, "{erased:#b} hides a loss"),
+            Err(_) => expect_refusal(&disk),
+        }
+    }
 }
 
 #[test]

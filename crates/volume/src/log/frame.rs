@@ -5,8 +5,7 @@
 //! head:  crc: u32 | salt: u64 | offset: u64 | settled: u64 | previous: u32 | has data: u8 | length: u32 | header
 //! ```
 //!
-//! A power cut may tear the last frame, so damage to that one could never be noticed. Any one block of
-//! a frame can therefore be rebuilt from the others. The parity is the XOR of the data's blocks, and
+//! Any one block of a frame can be rebuilt from the others. The parity is the XOR of the data's blocks, and
 //! the header's checksums say which of those is wrong.
 
 use std::io;
@@ -70,6 +69,15 @@ pub(crate) fn frame_bytes(record: &Record) -> u64 {
 
 /// Returns the parts of the frame of `record`, and the checksum of its head.
 pub(crate) fn encode(record: &Record, link: Link) -> io::Result<(Vec<Bytes>, u32)> {
+    encode_sealed(record, link, &[])
+}
+
+/// Like [`encode`], but the padding of each head ends with `seal`, if that fits.
+pub(super) fn encode_sealed(
+    record: &Record,
+    link: Link,
+    seal: &[u8],
+) -> io::Result<(Vec<Bytes>, u32)> {
     let header = postcard::to_stdvec(&record.header.stored()).map_err(VolumeError::Encoding)?;
     let mut head = zeroes((FIXED_BYTES + header.len()).next_multiple_of(BLOCK));
     let mut rest = &mut head[4..];
@@ -80,6 +88,9 @@ pub(crate) fn encode(record: &Record, link: Link) -> io::Result<(Vec<Bytes>, u32
     rest.put_u8(record.data().is_some().into());
     rest.put_uint_le(header.len() as u64, 4);
     rest.put_slice(&header);
+    if let Some(start) = rest.len().checked_sub(seal.len()) {
+        rest[start..].copy_from_slice(seal);
+    }
     let checksum = crc(&head[4..FIXED_BYTES + header.len()]);
     (&mut head[..4]).put_u32_le(checksum);
 

@@ -1,4 +1,4 @@
-//! The log, which makes a group of writes durable with one write to the drive.
+//! The log, which makes a group of writes durable with one write to the drive, and a [`receipt`] for that.
 //!
 //! It is a ring of numbered [`Record`]s in a file whose blocks have all been written before, so that an
 //! append never waits for the file system's journal. The image gets the writes later. A record is
@@ -6,7 +6,7 @@
 //! written. So nothing else has to say where the log starts:
 //!
 //! ```text
-//! | 14, settled 11 | 15, settled 11 | free | 11 | 12, settled 9 | 13, settled 9 |
+//! | receipts | 14, settled 11 | 15, settled 11 | free | 11 | 12, settled 9 | 13, settled 9 |
 //! ```
 //!
 //! Here [`read`] finds 15 to be the newest, and returns 12 to 15. Two rules make it safe to replay those:
@@ -16,6 +16,7 @@
 
 pub(crate) mod frame;
 mod reader;
+mod receipt;
 mod record;
 
 use std::collections::VecDeque;
@@ -99,11 +100,12 @@ impl Log {
         let first = Record::new(after, &[]);
         let link = Link {
             salt,
-            offset: 0,
+            offset: receipt::BYTES,
             settled: after,
             previous: 0,
         };
-        let (parts, previous) = frame::encode(&first, link)?;
+        let (mut parts, previous) = frame::encode_sealed(&first, link, &receipt::seal(salt))?;
+        parts.insert(0, receipt::encode(salt, after));
         block_on(Arc::clone(&file).submit(Operation::Write {
             offset: 0,
             parts,
@@ -112,7 +114,7 @@ impl Log {
         file.sync()?;
         let first = Kept {
             sequence: after,
-            frame: 0..frame_bytes(&first),
+            frame: link.offset..link.offset + frame_bytes(&first),
             replayed: Vec::new(),
         };
         Ok(Self {
@@ -124,7 +126,7 @@ impl Log {
         })
     }
 
-    /// Returns the size of the ring.
+    /// Returns the size of the file.
     pub fn length(&self) -> u64 {
         self.length
     }
@@ -146,8 +148,8 @@ impl Log {
     /// Whether the unsettled records take half of the ring, so that it is time to settle them.
     pub fn is_half_full(&self) -> bool {
         self.unsettled().next().is_some_and(|oldest| {
-            let free = (oldest.frame.start + self.length - self.newest().frame.end) % self.length;
-            free <= self.length / 2
+            let ring = self.length - receipt::BYTES;
+            (oldest.frame.start + ring - self.newest().frame.end) % ring <= ring / 2
         })
     }
 
@@ -155,7 +157,7 @@ impl Log {
     fn place_for(&self, record: &Record) -> Option<ByteRange> {
         let (start, end) = (self.kept[0].frame.start, self.newest().frame.end);
         let free = match start < end {
-            true => [end..self.length, 0..start],
+            true => [end..self.length, receipt::BYTES..start],
             false => [end..start, 0..0],
         };
         let bytes = frame_bytes(record);
@@ -173,7 +175,7 @@ impl Log {
         }
     }
 
-    /// Makes `record` durable, with one write on this thread's ring. Returns `false` if the log cannot
+    /// Makes `record` durable, on this thread's ring. Returns `false` if the log cannot
     /// take it until more has been settled, or at all.
     ///
     /// After an error, or if this is cancelled, the log takes no more records.
@@ -188,7 +190,8 @@ impl Log {
             "no record is skipped"
         );
         self.link.offset = frame.start;
-        let (parts, checksum) = frame::encode(record, self.link)?;
+        let salt = self.link.salt;
+        let (parts, checksum) = frame::encode_sealed(record, self.link, &receipt::seal(salt))?;
         let write = Operation::Write {
             offset: frame.start,
             parts,
@@ -196,6 +199,14 @@ impl Log {
         };
         self.is_broken = true;
         Arc::clone(&self.file).submit(write).await?;
+        if record.data().is_some() {
+            let write = Operation::Write {
+                offset: 0,
+                parts: vec![receipt::encode(salt, sequence)],
+                durably: true,
+            };
+            Arc::clone(&self.file).submit(write).await?;
+        }
         self.is_broken = false;
 
         self.link.previous = checksum;

@@ -10,6 +10,7 @@ use tidewater_device::Buffer;
 use tidewater_ownership::Sequence;
 
 use super::frame::Head;
+use super::receipt;
 use super::record::Record;
 use crate::error::VolumeError;
 use crate::storage::{
@@ -32,7 +33,7 @@ pub struct Found {
 /// Reads the log that has this `salt`. The caller knows the records up to `settled` to be settled. Returns
 /// `None` if there is no trace of such a log.
 ///
-/// It fails if a record is beyond repair, other than the last, which a power cut may have torn. It blocks.
+/// It fails if a record is beyond repair, other than a last one without a receipt, which a power cut may have torn. It blocks.
 pub fn read(
     directory: &dyn Directory,
     name: &Path,
@@ -72,10 +73,18 @@ pub fn read(
         }
     }
 
+    let confirmed = receipt::newest_confirmed(&log, salt, last);
+    if confirmed > Some(found.newest.max(settled)) {
+        return Err(VolumeError::LogDamaged.into());
+    }
+
     // A bad sector where the next frame would start and a later one may have been its two heads.
     let may_have_wrapped = last_head.end > log.len() as u64 / 2;
-    let is_next =
-        |block: &u64| block * BLOCK_BYTES == last_head.end || (*block == 0 && may_have_wrapped);
+    let ring_start = confirmed.map_or(0, |_| receipt::BYTES);
+    let is_next = |block: &u64| {
+        let offset = block * BLOCK_BYTES;
+        offset == last_head.end || (offset == ring_start && may_have_wrapped)
+    };
     match unreadable.iter().rev().skip(1).any(is_next) {
         true => Err(VolumeError::LogDamaged.into()),
         false => Ok(Some(found)),

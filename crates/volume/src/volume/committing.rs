@@ -1,6 +1,6 @@
 //! Gives a disk that has no replica a log, for as long as its guest commits. This is off by default.
 //!
-//! A *commit* is a flush that follows only a little data. Through the log it takes one durable write, whereas
+//! A *commit* is a flush that follows only a little data. Through the log it takes two small writes in place, whereas
 //! the image needs a write, a sync, and for a hole the file system's journal too. For anything else the image
 //! alone is faster, and needs no space, memory or thread. It is also faster for commits to written blocks of a
 //! drive whose flushes are cheap, which are not told apart yet. `journal/one-log.md` has the figures.

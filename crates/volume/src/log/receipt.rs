@@ -1,0 +1,52 @@
+//! The first two blocks of an owner's log, which each name the newest record whose data is known to be durable.
+//!
+//! ```text
+//! receipt: crc: u32 | salt: u64 | sequence: u64
+//! ```
+//!
+//! A record that the drive has erased looks like one that a power cut has torn. So a receipt is written after the
+//! record, and before any flush is answered. It lies within one sector, and therefore cannot be torn itself.
+//!
+//! Earlier versions wrote no receipts. The heads of a log that has them end with its [`seal`], if they have room.
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::crc32_iscsi as crc;
+use tidewater_ownership::Sequence;
+
+use super::frame::zeroes;
+use crate::units::{BLOCK_BYTES, in_memory};
+
+/// The room that both copies take. The ring follows them.
+pub(super) const BYTES: u64 = 2 * BLOCK_BYTES;
+const FIELDS_BYTES: usize = 20;
+
+/// Returns both copies of the receipt for record `sequence`.
+pub(super) fn encode(salt: u64, sequence: Sequence) -> Bytes {
+    let mut copies = zeroes(in_memory(BYTES));
+    for copy in copies.chunks_mut(in_memory(BLOCK_BYTES)) {
+        let (mut check, fields) = copy[..FIELDS_BYTES].split_at_mut(4);
+        let mut rest = &mut *fields;
+        rest.put_u64_le(salt);
+        rest.put_u64_le(sequence.0);
+        check.put_u32_le(crc(fields));
+    }
+    copies.freeze()
+}
+
+/// Returns the bytes which say that the log with this `salt` has receipts.
+pub(super) fn seal(salt: u64) -> [u8; 8] {
+    (!salt).to_le_bytes()
+}
+
+/// Returns the newest record for which a flush may have been answered, or `None` if `log` has never had receipts.
+/// If both are gone, that is the one after `last`, which is the newest that has left a trace.
+pub(super) fn newest_confirmed(log: &[u8], salt: u64, last: Sequence) -> Option<Sequence> {
+    let parse = |block: &[u8]| {
+        let mut fields = block.get(..FIELDS_BYTES)?;
+        let is_whole = fields.get_u32_le() == crc(fields) && fields.get_u64_le() == salt;
+        is_whole.then(|| Sequence(fields.get_u64_le()))
+    };
+    let blocks = || log.chunks(in_memory(BLOCK_BYTES));
+    let is_sealed = || blocks().any(|block| block.ends_with(&seal(salt)));
+    (blocks().take(2).filter_map(parse).max()).or_else(|| is_sealed().then(|| last.next()))
+}
