@@ -17,6 +17,8 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 const PROVING_REST_FACTOR: u32 = 3;
 /// The pause after an error. A drive may spend many seconds on a bad sector.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
+/// How often the blocks that could not be read get another try, if nothing else reads them.
+const RETRY_INTERVAL: Duration = Duration::from_secs(600);
 
 /// Gives a live copy checksums, once no host can go back to a version without them. Returns whether it has any.
 pub(super) fn start_if_due(copy: &LocalCopy) -> bool {
@@ -59,7 +61,12 @@ async fn keep_up(sums: &Arc<Checksums>) {
 }
 
 async fn prove(copy: &LocalCopy, sums: &Arc<Checksums>) {
+    let mut retried_at = Instant::now();
     loop {
+        if retried_at.elapsed() > RETRY_INTERVAL {
+            sums.retry_unreadable();
+            retried_at = Instant::now();
+        }
         let bytes = sums.unproven_bytes();
         if bytes > 0 && is_live(copy) {
             tracing::info!(bytes, "computing checksums");

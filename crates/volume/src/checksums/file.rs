@@ -74,6 +74,9 @@ impl Checksums {
         let (data, right) = join(read, self.look_up(blocks)).await;
         let (data, mut right) = (data?, right?);
         let found = sums_of([&data[..]]);
+        if right.contains(&UNKNOWN) {
+            self.state.lock().postponed.remove(blocks.numbers());
+        }
         for (right, found) in right
             .iter_mut()
             .zip(&found)

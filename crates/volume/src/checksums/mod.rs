@@ -220,18 +220,24 @@ impl Checksums {
         skips
     }
 
-    /// Returns how much of the disk has no checksums yet. That may include holes. This never waits for I/O.
+    /// Returns how much of the disk has no checksums yet. That may include holes, but not the blocks that could not be
+    /// read. This never waits for I/O.
     pub fn unproven_bytes(&self) -> u64 {
         let state = self.state.lock();
-        let runs = state.sums.unproven.overlapping(self.all_blocks().numbers());
+        let runs = state.to_prove(self.all_blocks().numbers());
         runs.map(|run| (run.end - run.start) * BLOCK_BYTES).sum()
     }
 
     /// Whether [`Checksums::unproven_bytes`] is above 0. This is quicker.
     pub fn has_unproven_blocks(&self) -> bool {
         let state = self.state.lock();
-        let mut runs = state.sums.unproven.overlapping(self.all_blocks().numbers());
+        let mut runs = state.to_prove(self.all_blocks().numbers());
         runs.next().is_some()
+    }
+
+    /// Has the unproven blocks that could not be read tried again. This never waits for I/O.
+    pub fn retry_unreadable(&self) {
+        self.state.lock().postponed = Default::default();
     }
 
     /// Returns the blocks that are known to be wrong, in order. This never waits for I/O.

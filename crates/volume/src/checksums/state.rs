@@ -1,6 +1,7 @@
 //! What the readers, the writers and the upkeep of one image's checksums share. Nothing here does I/O.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -24,6 +25,8 @@ pub(super) type LoadedPage = ((u64, u32), Page);
 #[derive(Debug, Default)]
 pub(super) struct State {
     pub sums: Sums,
+    /// The unproven blocks that the drive could not read, and that proving passes over for now.
+    pub postponed: RangeSet,
     /// The changes to `sums` that the log lacks, oldest first.
     pub unlogged: Vec<SumsChange>,
     /// The blocks that may be written. The log calls at least these open.
@@ -57,6 +60,21 @@ impl State {
             Some(SumsChange::Scattered(sums)) if sums.len() < SCATTERED_MAX => sums.push(single),
             _ => self.unlogged.push(SumsChange::Scattered(vec![single])),
         }
+    }
+
+    /// Returns the runs among `blocks` that are unproven and not postponed, in order.
+    pub(super) fn to_prove(&self, mut blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        std::iter::from_fn(move || {
+            loop {
+                let run = self.sums.unproven.overlapping(blocks.clone()).next()?;
+                let postponed = self.postponed.overlapping(run.clone()).next();
+                let postponed = postponed.unwrap_or(run.end..run.end);
+                blocks.start = postponed.end;
+                if run.start < postponed.start {
+                    return Some(run.start..postponed.start);
+                }
+            }
+        })
     }
 
     /// Returns the checksums that `blocks` should have, or `None` if that takes a page which is neither

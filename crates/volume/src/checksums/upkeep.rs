@@ -289,7 +289,7 @@ impl Checksums {
     pub fn prove_some(&self) -> io::Result<u64> {
         let mut upkeep = self.lock_upkeep()?;
         let (state, end) = (self.state.lock(), self.all_blocks().end);
-        let next = |from: u64| state.sums.unproven.overlapping(from.min(end)..end).next();
+        let next = |from: u64| state.to_prove(from.min(end)..end).next();
         let Some(run) = next(upkeep.proven_to).or_else(|| next(0)) else {
             return Ok(0);
         };
@@ -311,9 +311,16 @@ impl Checksums {
         let range = self.ranges.enqueue(blocks.numbers(), Access::Read);
         block_on(range.granted());
         let (first, sums) = (blocks.start, self.examine(blocks)?);
-        self.state
-            .lock()
-            .change(SumsChange::Written { first, sums });
+        let unreadable = (first..)
+            .zip(&sums)
+            .filter(|(_, it)| **it == table::UNKNOWN);
+        let unreadable = BlockSet::from_iter(unreadable.map(|(it, _)| BlockRange::single(it)));
+        let mut state = self.state.lock();
+        state.change(SumsChange::Written { first, sums });
+        for run in unreadable.iter() {
+            state.change(SumsChange::Unproven(run));
+            state.postponed.insert(run.numbers());
+        }
         Ok(blocks.len_bytes())
     }
 
