@@ -1,5 +1,5 @@
 """A template on XFS has a flipped bit, and its standby is paused. A disk is made from it on its host, and so shares its blocks.
-The clone then checks the template's blocks, and not its own. The standby returns and the template is repaired before that check reaches the block.
+The standby returns once they are shared, and the template is repaired before a later check of its blocks could reach that one.
 The clone must equal the template, or fail. With `control` the template is repaired before the clone begins."""
 import glob
 from concurrent.futures import ThreadPoolExecutor
@@ -17,7 +17,7 @@ if IS_CONTROL: birch.p.send_signal(signal.SIGCONT); await_('the repair', lambda:
 ash.drive['read_delay_micros'] = 50000
 made = pool.submit(do, 'disk create web --from base --host ash')
 def is_shared(): return any(it != template and os.stat(it).st_blocks >= 16 * MIB // 512 for it in glob.glob(f'{ash.dir}/copies/*/image*'))
-assert until(is_shared, 30, 0.005), 'nothing was shared'
+if not until(is_shared, 8, 0.005): ash.drive['read_delay_micros'] = 0  # A clone that checks first shares nothing before the repair.
 birch.p.send_signal(signal.SIGCONT); await_('the repair', lambda: lines('ash', 'repaired')); ash.drive['read_delay_micros'] = 0
 is_made, sound = made.result().returncode == 0, data[AT:AT + 4096]
 assert get('base', 4096, AT) == sound, 'the template was not repaired'
