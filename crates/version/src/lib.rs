@@ -114,6 +114,10 @@ impl Version {
     /// The first version in which a disk's record names a standby whose own fences do not count.
     pub const OVERRULED_STANDBYS: Self = Self(11);
 
+    /// The first version whose registry notes a deletion during a roll call, a destination that has not been heard,
+    /// and the disk that a stale copy was recovered as.
+    pub const NOTES_OF_DOUBT: Self = Self(11);
+
     /// The first version whose history may have the alert `volume_unmended`.
     pub const UNMENDED_VOLUMES: Self = Self(11);
 

@@ -43,6 +43,37 @@ pub(crate) trait Entry: Serialize + DeserializeOwned {
     fn key(id: &Self::Id) -> String {
         format!("{}/{id}", Self::PREFIX)
     }
+
+    /// What may be stored of this while the cluster has that version, unless it is all of it.
+    fn cut_to(&self, _cluster_version: Version) -> Option<Self> {
+        None
+    }
+}
+
+impl Entry for DiskRecord {
+    const PREFIX: &str = "disk";
+    type Id = DiskId;
+
+    fn cut_to(&self, cluster_version: Version) -> Option<Self> {
+        (cluster_version < Version::NOTES_OF_DOUBT).then(|| {
+            let mut record = self.clone();
+            (record.was_deleted_in_doubt, record.unheard_destination) = (false, None);
+            (record.retired.iter_mut()).for_each(|it| it.recovered_as = None);
+            record
+        })
+    }
+}
+
+impl Entry for Tombstone {
+    const PREFIX: &str = "deleted";
+    type Id = DiskId;
+
+    fn cut_to(&self, cluster_version: Version) -> Option<Self> {
+        (cluster_version < Version::NOTES_OF_DOUBT).then(|| Self {
+            was_in_doubt: false,
+            ..self.clone()
+        })
+    }
 }
 
 macro_rules! entries {
@@ -55,9 +86,7 @@ macro_rules! entries {
 }
 
 entries! {
-    "disk" / DiskId => DiskRecord,
     "name" / DiskName => NameEntry,
-    "deleted" / DiskId => Tombstone,
     "lost-standby" / DiskId => LostStandby,
     "scrub" / DiskId => ScrubEntry,
     "move" / MoveId => MoveEntry,
