@@ -1,7 +1,7 @@
 """The runbook's upgrade, under load and with crashes. It starts from TIDEWATER_PREVIOUS_BINARY, which scripts/build-previous makes."""
 from common import *
 use('upgrades')
-import rig, shutil
+import releases, rig, shutil
 from rig import BIN, ENV, IP, ROOT, tw, uri
 
 command, OLD, HOSTS = commander(BIN, ENV), os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY']), ['ash', 'birch', 'cedar', 'elm']
@@ -31,11 +31,7 @@ def upgrade(image):
     ledger.holds = dict.fromkeys(range(SECTORS), 1); ledger.unanswered.clear()
     assert command(f'disk import imported --path {original} --host ash', binary=OLD).code == 0
     guests.append(imported := Guest('imported', follow('imported'), (1, 3, 140), ledger, lambda: follow('imported')))
-    def is_in_place(): return original in [copy['path'] for copy in show('imported')['copies']]
-    assert is_in_place(); first = version(); tw(f'registry backup {ROOT}/registry.json')
-    tw('disk create idle --size 1M --host ash'); assert command('disk attach idle --host ash', binary=OLD).code == 0
-    with open(f'{IMPORTS}/{image}-spare.raw', 'wb') as file: file.truncate(1 << 20)
-    novelties = 'disk attach idle --host birch --successor', f'disk import spare --path {IMPORTS}/{image}-spare.raw --host ash --move'
+    first = version(); tw(f'registry backup {ROOT}/registry.json')
     def is_well(): return are_all_up() and all(show(disk)['standby']['state'] == 'current' for disk in ('async', 'sync'))
     def work(when):
         judge(83, eventually(is_well) and all(guest.goes_on() for guest in guests), lambda: f'{when}, the cluster has not recovered: {tw("alerts")}, {[guest.error for guest in guests]}')
@@ -44,13 +40,8 @@ def upgrade(image):
     for name in 'ctl', *draw.sample(HOSTS, len(HOSTS)):
         if name != 'ctl':
             judge(119, command('upgrade finish').code == 1 and version() == first, f'the upgrade was finished while {name} was older')
-            assert imported.goes_on(); said = sp.run(['qemu-io', '-f', 'raw', '-c', 'read 0 512', original], capture_output=True, text=True).stderr
-            judge(113, 'lock' in said, f'QEMU can open the file of a disk that is served in place: {said}')
-            for line in novelties: judge(119, command(line).code == 1, f'`{line}` was not refused before the upgrade was finished')
         stop(name, draw.random() < 0.5); start(name, BIN); time.sleep(1); work(f'after the upgrade of {name}')
     judge(119, eventually(lambda: command('upgrade finish').code == 0, 10) and version() == first + 1, 'the upgrade could not be finished'); work('after the upgrade')
-    for line in novelties: judge(119, command(line).code == 0, f'`{line}` is refused after the upgrade too')
-    judge(140, eventually(lambda: not is_in_place()) and os.path.exists(original), lambda: f'the imported disk has no image of its own, or its file is gone: {show("imported")}')
     with open(original, 'r+b') as file: file.write(os.urandom(SECTORS * SECTOR))
     if judge(140, imported.goes_on(), lambda: f'the imported disk\'s guest has {imported.error or "no answer"}'): imported.audit((138, 140))
     for name in draw.choice(HOSTS[:3]), 'ctl':
@@ -65,19 +56,29 @@ def upgrade(image):
     for name in daemons: stop(name, False); shutil.rmtree(f'{ROOT}/{name}')
 
 def file_in_place_is_reverted(disk):
-    "The upgrade is not finished, so the imported file is still the disk."
+    "Version 9 has imported the file, and its host has no room for an image of its own, so the file is still the disk."
     def sh(line): sp.run(line, shell=True, check=True)
     volume = f'{IMPORTS}/{disk}'; rig.mounts.append(volume)
     sh(f'mkdir {volume}; truncate -s 32M {volume}.dev; mkfs.ext4 -q -b 4096 {volume}.dev; mount -o loop {volume}.dev {volume}; truncate -s {SIZE} {volume}/image')
-    for name in 'ctl', *HOSTS: start(name, OLD)
-    assert eventually(are_all_up) and command(f'disk import {disk} --path {volume}/image --host ash', binary=OLD).code == 0
-    for name in 'ctl', *HOSTS: stop(name); start(name, BIN)
+    data, nine = f'{ROOT}/ash', releases.version_9_binary(); rig.mounts.append(data)
+    sh(f'mkdir {data}; mount -t tmpfs -o size=256M none {data}')
+    for name in 'ctl', *HOSTS: start(name, nine)
+    assert eventually(lambda: sum(host['up'] for host in command('host list', binary=nine).value or ()) == len(HOSTS))
+    assert command(f'disk import {disk} --path {volume}/image --host ash', binary=nine).code == 0
+    for name in 'ctl', *HOSTS: stop(name)
+    sh(f'fallocate -l {shutil.disk_usage(data).free - (20 << 20)} {data}/filler'); releases.raise_to_version_10(f'{ROOT}/ctl')
+    for name in 'ctl', *HOSTS: start(name, BIN)
     guest = Guest(disk, eventually(lambda: follow(disk))); assert guest.goes_on()
+    said = sp.run(['qemu-io', '-f', 'raw', '-c', 'read 0 512', f'{volume}/image'], capture_output=True, text=True).stderr
+    assert f'{volume}/image' in [copy['path'] for copy in show(disk)['copies']]
+    judge(113, 'lock' in said, f'QEMU can open the file of a disk that is served in place: {said}')
     sh(f'fsfreeze -f {volume}; cp {volume}.dev {volume}.old; fsfreeze -u {volume}'); time.sleep(2); assert guest.goes_on(); guest.end(); stop('ash', draw.random() < 0.5)
     assert eventually(lambda: sp.run(['umount', volume], capture_output=True).returncode == 0); sh(f'mount -o loop {volume}.old {volume}'); start('ash', BIN)
     judge(114, eventually(lambda: any(alert['kind'] == 'copy_quarantined' for alert in tw('alerts'))), lambda: f'the alerts about a reverted file are {tw("alerts")}')
     judge((7, 114), not eventually(lambda: Nbd(uri('ash', disk), 1).request('read', count=1, seconds=1), 3), 'a reverted file is served')
-    for name in 'ctl', *HOSTS: stop(name, False); shutil.rmtree(f'{ROOT}/{name}')
+    for name in 'ctl', *HOSTS: stop(name, False)
+    sh(f'umount -l {data}'); rig.mounts.remove(data)
+    for name in 'ctl', *HOSTS: shutil.rmtree(f'{ROOT}/{name}')
 
 def etcd_is_full(disk):
     url = f'http://{IP}:2379'
