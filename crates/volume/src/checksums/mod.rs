@@ -41,6 +41,7 @@ use self::log::{Log, Settlement, SumsEntry};
 pub(crate) use self::state::Intent;
 use self::state::State;
 use self::sums::{Sums, SumsChange};
+pub(crate) use self::table::sums_of;
 use self::upkeep::Upkeep;
 use crate::error::VolumeError;
 use crate::image::Image;

@@ -1,5 +1,7 @@
 //! Snapshot readers, which go on seeing one instant of the disk while the image moves past it.
 
+mod saved_sums;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
@@ -11,6 +13,7 @@ use parking_lot::Mutex;
 use tidewater_device::{Error, Extent};
 use tidewater_ownership::{CopyId, DiskId, Position};
 
+use self::saved_sums::SavedSums;
 use super::ReaderBudget;
 use super::pins::Undo;
 use crate::error::VolumeError;
@@ -18,7 +21,7 @@ use crate::image::Image;
 use crate::state::RecoveryPoint;
 use crate::storage::{Borrower, Directory, File, Operation, block_on, may_have_lost_writes};
 use crate::units::{
-    BlockBitmap, BlockRange, BlockSet, ByteRange, block_count, overlap, pieces, within,
+    BlockBitmap, BlockRange, BlockSet, ByteRange, block_count, in_memory, overlap, pieces, within,
 };
 use crate::write_op::WriteOp;
 
@@ -55,7 +58,9 @@ pub struct SnapshotReader {
     /// Once there are [`PIECES_MAX`] of those, later data is saved here. Each block is at its offset in the
     /// disk, so it takes no memory. A saved block that is in neither file was a hole.
     overflow: OnceLock<Image>,
-    /// How much of the two files is in use.
+    /// Made when the first data is saved.
+    sums: OnceLock<SavedSums>,
+    /// How much of `file` and `overflow` is in use.
     pinned_bytes: AtomicU64,
     pinned_bytes_max: u64,
     /// Held while blocks are saved. A caller that has given up its wait for that may have left it running.
@@ -163,6 +168,7 @@ impl SnapshotReader {
             saved: BlockBitmap::new(block_count(size_bytes)),
             pieces: Mutex::default(),
             overflow: OnceLock::new(),
+            sums: OnceLock::new(),
             pinned_bytes: 0.into(),
             pinned_bytes_max,
             saving: Mutex::default(),
@@ -304,23 +310,37 @@ impl SnapshotReader {
         // the time of this read is found below.
         let mut buffer = self.image.read(bytes.clone())?;
         for saved in self.saved_in(&bytes) {
-            let target = &mut buffer[within(&saved, bytes.start)];
-            match self.overflow.get() {
-                Some(overflow) => target.copy_from_slice(&overflow.read_shared(saved.clone())?),
-                None => target.fill(0),
-            }
-            let mut rest = saved;
-            while let Some((piece, file_offset)) = self.first_piece_in(&rest) {
-                let read = Operation::Read(file_offset..file_offset + (piece.end - piece.start));
-                let data = block_on(Arc::clone(&self.file).submit(read))?;
-                buffer[within(&piece, bytes.start)].copy_from_slice(&data);
-                rest.start = piece.end;
-            }
+            let blocks = BlockRange::covering(saved.clone()).to_bytes(self.size_bytes);
+            let old = self.read_saved(blocks.clone())?;
+            buffer[within(&saved, bytes.start)].copy_from_slice(&old[within(&saved, blocks.start)]);
         }
         if let Some(undo) = &self.undo {
             undo.overlay(&mut buffer, bytes.start)?;
         }
         self.check().map(|()| buffer)
+    }
+
+    /// Reads whole blocks that have been saved. The reader is disconnected if its drive has changed any.
+    fn read_saved(&self, blocks: ByteRange) -> io::Result<Vec<u8>> {
+        let mut old = match self.overflow.get() {
+            Some(overflow) => overflow.read(blocks.clone())?,
+            None => vec![0; in_memory(blocks.end - blocks.start)],
+        };
+        let mut rest = blocks.clone();
+        while let Some((piece, file_offset)) = self.first_piece_in(&rest) {
+            let read = Operation::Read(file_offset..file_offset + (piece.end - piece.start));
+            let data = block_on(Arc::clone(&self.file).submit(read))?;
+            old[within(&piece, blocks.start)].copy_from_slice(&data);
+            rest.start = piece.end;
+        }
+        if let Some(sums) = self.sums.get()
+            && !sums.fit(blocks.start, &old)?
+            && self.failure().is_none()
+        {
+            tracing::error!(?blocks, "a snapshot's saved blocks fail their checksums");
+            self.disconnect("its drive has damaged a block that was saved for it");
+        }
+        Ok(old)
     }
 
     /// Describes the data and holes in `bytes`, or in a first part of it. A hole may be reported as
@@ -423,10 +443,15 @@ impl SnapshotReader {
         }
         let unsaved = self.unsaved(writes.iter());
         let mut unread = Vec::new();
-        let mut unread_bytes = 0;
+        let (mut unread_bytes, mut listed_to) = (0, 0);
         for run in unsaved.iter() {
             for data in self.image.data_in(run.to_bytes(self.size_bytes)) {
-                for piece in pieces(data?, 1 << 20) {
+                // Checksums are of whole blocks, and a file system's may be smaller.
+                let whole = BlockRange::covering(data?).to_bytes(self.size_bytes);
+                let start = whole
+                    .start
+                    .max(std::mem::replace(&mut listed_to, whole.end));
+                for piece in pieces(start..whole.end, 1 << 20) {
                     unread_bytes += piece.end - piece.start;
                     unread.push(piece);
                     if unread_bytes >= SAVE_BYTES || unread.len() >= SAVE_PIECES {
@@ -456,6 +481,8 @@ impl SnapshotReader {
             return Ok(());
         }
         let data = self.image.read_all(pieces)?;
+        let sums = self.sums()?;
+        (pieces.iter().zip(&data)).try_for_each(|(piece, data)| sums.note(piece.start, data))?;
         if self.pieces.lock().len() >= PIECES_MAX {
             let writes = pieces.iter().zip(data).map(|(piece, data)| WriteOp::Data {
                 offset: piece.start,
@@ -478,16 +505,31 @@ impl SnapshotReader {
         if let Some(overflow) = self.overflow.get() {
             return Ok(overflow);
         }
-        let name = format!("frozen.{:x}", self.directory.salt()?);
-        let file = self.directory.create(name.as_ref())?;
-        self.directory.remove(name.as_ref())?;
+        let file = self.nameless_file()?;
         file.set_length(self.size_bytes)?;
         file.watch_new_blocks(None)?;
         Ok((self.overflow).get_or_init(|| Image::new(file, self.size_bytes, None)))
     }
 
+    /// Like [`Self::overflow`], for the checksums.
+    fn sums(&self) -> io::Result<&SavedSums> {
+        if let Some(sums) = self.sums.get() {
+            return Ok(sums);
+        }
+        let file = self.nameless_file()?;
+        Ok(self.sums.get_or_init(|| SavedSums(file)))
+    }
+
+    fn nameless_file(&self) -> io::Result<Arc<dyn File>> {
+        let name = format!("frozen.{:x}", self.directory.salt()?);
+        let file = self.directory.create(name.as_ref())?;
+        self.directory.remove(name.as_ref())?;
+        Ok(file)
+    }
+
     fn files(&self) -> impl Iterator<Item = &dyn File> {
-        std::iter::once(&*self.file).chain(self.overflow.get().map(Image::file))
+        let sums = self.sums.get().map(|it| &*it.0);
+        (std::iter::once(&*self.file).chain(self.overflow.get().map(Image::file))).chain(sums)
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
