@@ -21,7 +21,9 @@ use tokio::time::{sleep, timeout};
 use crate::config::Host;
 use crate::marks::{Mark, names_in, read_json, write_json};
 use crate::service::Service;
+use crate::stamps;
 use crate::virsh::Outcome;
+use crate::xml::DomainXml;
 
 pub(crate) const MANAGED_SAVE_DIRECTORY: &str = "/var/lib/libvirt/qemu/save";
 /// How long the hook holds libvirt up for a handover, before it leaves that to the service.
@@ -133,12 +135,14 @@ pub(crate) fn unused_save(host: &Host, vm: &str) -> Option<Stamp> {
     read_json(&host.state_dir.join("saved").join(vm)).ok()?
 }
 
-/// What this host knows of the memory of `vm` that has this `stamp`.
-pub(crate) fn saved_memory(host: &Host, vm: &str, stamp: &Stamp) -> Option<SavedMemory> {
+/// What this host knows of the memory of `vm` that was saved with this `xml`.
+pub(crate) fn saved_memory(host: &Host, vm: &str, xml: &DomainXml) -> Option<SavedMemory> {
     if trust(host, vm).is_set() == Ok(true) {
         return Some(SavedMemory::Trusted);
     }
-    (unused_save(host, vm)? == *stamp).then_some(SavedMemory::Final)
+    let plugged = |stamp: Stamp| stamps::of_plugged_disks(&stamp, xml);
+    (plugged(unused_save(host, vm)?) == plugged(stamps::read(&xml.text)))
+        .then_some(SavedMemory::Final)
 }
 
 /// Whether a boot of `vm` would outdate saved memory that is still good, given the runs in this host's `orders`.

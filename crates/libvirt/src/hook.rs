@@ -121,7 +121,7 @@ async fn attach(
         is_restore: operation == "restore",
         is_arrival: arrival.is_some(),
         exported: xml.exported(),
-        memory: handovers::saved_memory(host, vm, &stamp),
+        memory: handovers::saved_memory(host, vm, &xml),
         stamp: unloaded.map_or(stamp, |it| it.latest),
         is_held: stamps::is_held(&xml.text),
         attempt: Some(fastrand::u64(..)),
@@ -261,7 +261,10 @@ async fn note_release(
         return unloaded.note_failure(host, connect()?, vm).await;
     }
     match reason().as_str() {
-        "saved" => handovers::note_save(host, vm, &stamp),
+        "saved" => {
+            let xml = DomainXml::parse(xml, &host.vhost_dir)?;
+            handovers::note_save(host, vm, &stamps::of_plugged_disks(&stamp, &xml))
+        }
         "migrated" => {
             let handover = Handover {
                 vm: vm.clone(),

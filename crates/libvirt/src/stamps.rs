@@ -42,6 +42,14 @@ pub(crate) fn read(xml: &str) -> Stamp {
     text.split_whitespace().filter_map(entry).collect()
 }
 
+/// The part of `stamp` that concerns the disks of the domain `xml`, unless there is none. A stamp goes on naming a disk
+/// that has been unplugged.
+pub(crate) fn of_plugged_disks(stamp: &Stamp, xml: &DomainXml) -> Stamp {
+    let (mut part, disks) = (stamp.clone(), xml.disk_names());
+    part.retain(|disk, _| disks.contains(disk) || xml.under_overlays.contains(disk));
+    if part.is_empty() { stamp.clone() } else { part }
+}
+
 /// The stamp in the stored definition of `vm`. That is never the stamp of a guest which is arriving.
 pub(crate) fn stored(vm: &str) -> Stamp {
     read(&ends::definition(vm).unwrap_or_default())

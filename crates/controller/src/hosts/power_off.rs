@@ -117,11 +117,20 @@ pub(super) fn local_obstacles<'a>(
 /// Names something that runs on `host` and that no order would take away, if there is such a thing.
 pub(crate) fn immovable_guest(cluster: &Cluster, host: &HostName) -> Option<String> {
     let is_machine = |vm: &str| cluster.catalog.machines.get(vm).is_some();
+    // A disk that was plugged in for one boot has no label until its machine migrates.
+    let is_plugged_in = |disk: &str| {
+        let mut guests = cluster
+            .libvirt(host)
+            .into_iter()
+            .flat_map(|it| &it.report.guest_disks);
+        guests.any(|(vm, disks)| is_machine(vm) && disks.iter().any(|it| it.as_str() == disk))
+    };
     let has_machine = |disk: &str| {
         let record = disk.parse().ok().and_then(|it| cluster.catalog.named(&it));
         record
             .and_then(|it| it.vm.as_deref())
             .is_some_and(is_machine)
+            || is_plugged_in(disk)
     };
     guest_obstacles(cluster, host).find_map(|(obstacle, name)| match (obstacle, name?) {
         (Obstacle::Guest | Obstacle::AbsentGuest, disk) if !has_machine(disk) => Some(format!(
