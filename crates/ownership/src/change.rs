@@ -292,6 +292,9 @@ pub enum Change {
         /// Where its guest's rings stood at the stops after which it has run on.
         outdated_stops: Vec<u64>,
     },
+    /// Like [`Change::TrustMemory`], for memory of an earlier run after which nothing has written. No operator has
+    /// vouched for it, so it is still refused if its guest has run on.
+    TrustEarlierRun,
 }
 
 impl Change {

@@ -19,6 +19,12 @@ use crate::runs::{Process, RunId};
 /// How many of a guest's past stops are remembered. It is a judgement.
 pub(crate) const STOPS_MAX: usize = 32;
 
+/// How a `position` is listed once a request has been answered beyond it. That also outdates memory which was copied
+/// there with no agent to mark it as stopped. Such memory is sound if its guest had only been resumed.
+pub fn passed(position: u64) -> u64 {
+    !position
+}
+
 /// One process's use of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Guest {
@@ -55,6 +61,7 @@ pub struct Guest {
     #[serde(default)]
     stopped_at: Option<u64>,
     /// The same, for the latest stops after which it has run on. Memory that was copied at one of those is outdated.
+    /// Once a request has been answered after a stop, its position is kept as [`passed`].
     #[serde(default)]
     past_stops: Vec<u64>,
 }
@@ -266,8 +273,21 @@ impl Guests {
     pub fn stop(&mut self, record: &DiskRecord, run: RunId, process: Process, position: u64) {
         if let Some(place) = self.place(record, run, process) {
             let guest = &mut self.0[place];
-            guest.past_stops.retain(|it| *it != position);
+            guest
+                .past_stops
+                .retain(|it| ![position, passed(position)].contains(it));
             (guest.stopped_at, guest.relies_since) = (Some(position), None);
+        }
+    }
+
+    /// Notes that the rings of the guest in `process` were started at `position`, and that a request is being answered.
+    /// Its memory may have been copied there unseen: while no agent ran, or before an arrival was resumed.
+    pub fn pass(&mut self, record: &DiskRecord, run: RunId, process: Process, position: u64) {
+        if let Some(place) = self.place(record, run, process) {
+            let stops = &mut self.0[place].past_stops;
+            stops.retain(|it| ![position, passed(position)].contains(it));
+            stops.insert(0, passed(position));
+            stops.truncate(STOPS_MAX);
         }
     }
 

@@ -57,7 +57,7 @@ pub use common_point::{Cut, PINS_MAX, PinTable, UNIT_DISKS_MAX};
 pub use connection_order::{ConnectionNumber, ConnectionOrder};
 pub use gaps::Gaps;
 pub use guest_fence::{Access, Admission, GuestFence, Requester};
-pub use guests::{Goodbye, Guest, Guests, Way};
+pub use guests::{Goodbye, Guest, Guests, Way, passed};
 pub use ids::{
     BackupId, BackupName, BadName, CopyId, CutId, DiskId, DiskName, DriveId, Epoch, HostName,
     MoveId, Position, Sequence,

@@ -2,7 +2,7 @@
 
 use tidewater_ownership::{
     AttachMode, AttachmentNumber, Change, CopyId, CopyLocation, DiskId, DiskRecord, Entry, Epoch,
-    Goodbye, Guest, Guests, HostName, Origin, Process, Refusal, RunId, Way,
+    Goodbye, Guest, Guests, HostName, Origin, Process, Refusal, RunId, Way, passed,
 };
 
 const FENCED: Result<RunId, Refusal> = Err(Refusal::Fenced(AttachmentNumber(1)));
@@ -242,6 +242,41 @@ fn a_stop_is_outdated_once_its_guest_has_run_on_unless_that_ends_at_the_same_pla
         outdated_stops,
     });
     assert_eq!(host.record.outdated_stops_of_holder(), [1]);
+}
+
+#[test]
+fn a_start_is_outdated_by_an_answer_unless_the_guest_stops_there_again() {
+    let mut host = Host::new(1);
+    let run = host.connect(QEMU).unwrap();
+    for position in [1, 2] {
+        host.guests.pass(&host.record, run, QEMU, position);
+    }
+    host.guests.stop(&host.record, run, QEMU, 2);
+    assert_eq!(host.guests.outdated_stops(&host.record, run), [passed(1)]);
+}
+
+#[test]
+fn outdated_stops_outlast_a_look_but_not_an_operators_word() {
+    let mut host = Host::new(1);
+    let run = host.connect(QEMU).unwrap();
+    let end = Change::EndRunAfterStops {
+        host: ash(),
+        run,
+        outdated_stops: vec![1],
+    };
+    host.apply(&end);
+    let look = host.visit(Process::Remote);
+    host.apply(&Change::EndRun {
+        host: ash(),
+        run: look,
+    });
+    let saved = host.record.run_name(look);
+    host.apply(&Change::Resume("birch".parse().unwrap(), saved));
+    assert!(host.record.outdated_stops_of_holder().is_empty());
+    host.apply(&Change::TrustEarlierRun);
+    assert_eq!(host.record.outdated_stops_of_holder(), [1]);
+    host.apply(&Change::TrustMemory);
+    assert!(host.record.outdated_stops_of_holder().is_empty());
 }
 
 #[test]

@@ -83,8 +83,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Tells the disk that the guest has stopped with all its writes durable. `position` stands for its rings' indexes.
     fn note_stop(&self, _position: u64) {}
 
-    /// Whether the expected guest is known to have run on after a stop at `position`.
-    fn has_run_on_from(&self, _position: u64) -> bool {
+    /// Tells the disk that the guest is getting its first answer since its rings were started at `position`.
+    fn note_passing(&self, _position: u64) {}
+
+    /// Whether the expected guest is known to have run on from `position`. Its memory says whether it `has_stopped` there.
+    fn has_run_on_from(&self, _position: u64, _has_stopped: bool) -> bool {
         false
     }
 

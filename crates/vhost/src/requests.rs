@@ -299,6 +299,10 @@ impl<D: Disk> Requests<D> {
     /// Completes `first` and other requests that have already finished, then interrupts the guest.
     pub(crate) fn complete_finished(&mut self, setup: &mut Setup, first: Finished) {
         self.polling.found_work(Instant::now);
+        // Every boot starts at zero, where sound memory can stand again once an index has wrapped.
+        if std::mem::take(&mut setup.is_at_start) && setup.position() != 0 {
+            self.disk.note_passing(setup.position());
+        }
         let others = std::iter::from_fn(|| self.running.next().now_or_never().flatten());
         for (job, outcome) in std::iter::once(first)
             .chain(others)

@@ -43,6 +43,8 @@ pub(crate) struct Setup {
     pub is_busy: bool,
     /// Every request has been completed, and every write is durable.
     pub is_quiesced: bool,
+    /// No request has been answered since a ring was started.
+    pub is_at_start: bool,
     origin: Origin,
 }
 
@@ -65,6 +67,7 @@ impl Setup {
             memory: self.memory.share(),
             inflight: self.inflight.clone(),
             rings,
+            is_at_start: false,
             ..*self
         }
     }
@@ -156,9 +159,8 @@ impl Setup {
                 "it has come with memory that may rely on lost writes, or that had lost the disk",
             );
         } else if let Some(inflight) = &self.inflight
-            && matches!(marks.first(), Some(Some(Mark::Stopped(_))))
-            && !disk.trusts_arrival()
-            && disk.has_run_on_from(self.position())
+            && let Some(mark) = marks.first()
+            && disk.has_run_on_from(self.position(), matches!(mark, Some(Mark::Stopped(_))))
         {
             inflight.mark_writes_lost("its memory is a copy from a guest that ran on afterwards");
         }
@@ -387,6 +389,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
             let inflight = InflightRegion::open(file, 0, self.memory.faults.clone());
             self.inflight = Some(inflight.map_err(failed)?);
         }
+        self.is_at_start = true;
         let ring = &mut self.rings[usize::from(index)];
         if ring.size == 0 {
             return Err(HypervisorError::RingWithoutSize { ring: index }.into());

@@ -18,6 +18,7 @@ from hypervisors import (
     migrate,
     play,
     receive,
+    restart,
     restore,
 )
 
@@ -85,5 +86,29 @@ def prompt() -> None:
     expect_barred(vm, "a copy that was restored at once")
 
 
-CASES = (control, look, arrived, no_agent, prompt)
+def restarted() -> None:
+    """The agent restarts after the handover, while the restored guest is still paused."""
+    create("cedar")
+    restored = restore(copy_and_run_on(boot("ash", 1)), "birch")
+    restart("birch")
+    expect_barred(restored, "a copy whose agent has restarted")
+
+
+def sound_without_agent() -> None:
+    """The guest is paused and resumed with no request between, and is then saved while its agent is dead. That is sound."""
+    create("cedar")
+    vm = boot("ash", 1)
+    vm.pause()
+    vm.resume()
+    loopback.kill("ash")
+    vm.pause()
+    memory = vm.memory()
+    loopback.start_agent("ash")
+    await_agent("ash")
+    vm.quit()
+    restored = restore(memory, "ash")
+    assert restored and restored.writes(2), "sound memory is refused"
+
+
+CASES = (control, look, arrived, no_agent, prompt, restarted, sound_without_agent)
 play({case.__name__.replace("_", "-"): (case, VHOST) for case in CASES})

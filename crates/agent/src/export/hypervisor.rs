@@ -275,8 +275,14 @@ impl tidewater_vhost::Disk for Hypervisor {
         }
     }
 
-    fn has_run_on_from(&self, position: u64) -> bool {
-        (self.presence.lock().as_ref()).is_some_and(|it| it.has_run_on_from(position))
+    fn note_passing(&self, position: u64) {
+        if let Some(presence) = &*self.presence.lock() {
+            presence.note_passing(position);
+        }
+    }
+
+    fn has_run_on_from(&self, position: u64, has_stopped: bool) -> bool {
+        (self.presence.lock().as_ref()).is_some_and(|it| it.has_run_on_from(position, has_stopped))
     }
 
     fn note_no_reliance(&self) {

@@ -92,7 +92,11 @@ pub(crate) fn resuming(
         return Some(vec![resume]);
     }
     let is_unchanged = (record.run_name(last_written(cluster, record)?)..latest).contains(&saved);
-    is_unchanged.then(|| vec![resume, Change::TrustMemory])
+    let trust = match &record.outdated_stops {
+        Some((run, _)) if *run == saved.run => Change::TrustEarlierRun,
+        _ => Change::TrustMemory,
+    };
+    is_unchanged.then(|| vec![resume, trust])
 }
 
 /// The last run that may have written, if the holder's latest is known to have ended without a write.

@@ -128,7 +128,8 @@ pub struct DiskRecord {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub abandoned: Vec<HostName>,
     /// The latest run that has ended, if its guest has run on after any stop, and where its rings stood at those
-    /// stops. Memory that was copied at one of them is outdated, on whichever host it is restored.
+    /// stops. Memory that was copied at one of them is outdated, on whichever host it is restored. A handover passes
+    /// them to the run that has restored it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outdated_stops: Option<(RunId, Vec<u64>)>,
     /// The standby that has missed the roll call of this generation, if the owner has answered it and was in no

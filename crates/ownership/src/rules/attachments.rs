@@ -2,7 +2,7 @@
 //!
 //! Every host with a live attachment is also listed in [`DiskRecord::attached`], and so keeps a socket.
 
-use crate::attachments::{ATTACHED_MAX, AttachMode, Attachments};
+use crate::attachments::{ATTACHED_MAX, AttachMode, AttachmentNumber, Attachments};
 use crate::guests::STOPS_MAX;
 use crate::ids::HostName;
 use crate::record::DiskRecord;
@@ -54,19 +54,59 @@ impl DiskRecord {
 
     pub(super) fn end_run(&mut self, host: &HostName, run: RunId, outdated_stops: &[u64]) {
         self.attachments.end_run(host, run);
-        if (self.attachments.holder()).is_some_and(|it| it.run() == run && it.host == *host) {
+        let holder = self.attachments.holder();
+        if holder.is_some_and(|it| it.run() == run && it.host == *host) && !self.trusts_successor()
+        {
             let stops = Vec::from_iter(outdated_stops.iter().copied().take(STOPS_MAX));
-            self.outdated_stops = (!stops.is_empty()).then_some((run, stops));
+            // A run with no stops may be a tool's look, after which the memory of the run before is still restored.
+            let earlier =
+                (self.outdated_stops.take()).filter(|it| it.0.attachment == run.attachment);
+            self.outdated_stops = (!stops.is_empty()).then_some((run, stops)).or(earlier);
         }
     }
 
-    /// The positions after which the holder's guest has run on, if its run has ended.
+    fn trusts_successor(&self) -> bool {
+        (self.attachments.successor()).is_some_and(|it| it.oldest_memory() == Some(RunId::UNKNOWN))
+    }
+
+    /// The positions after which the guest whose memory a successor expects has run on, if its run has ended.
     pub fn outdated_stops_of_holder(&self) -> &[u64] {
-        let latest = self.attachments.holder().map(|it| it.run());
-        match &self.outdated_stops {
-            Some((run, stops)) if latest == Some(*run) => stops,
-            _ => &[],
+        let (Some(holder), Some((run, stops))) = (self.attachments.holder(), &self.outdated_stops)
+        else {
+            return &[];
+        };
+        let is_earlier = run.attachment == holder.number && self.trusts_successor();
+        if (*run == holder.run() || is_earlier) && !holder.has_local_process() {
+            stops
+        } else {
+            &[]
         }
+    }
+
+    /// The same, for the memory that `run` may bring. A guest that is restored paused shows that after its handover.
+    pub fn outdated_stops_for(&self, run: RunId) -> &[u64] {
+        match &self.outdated_stops {
+            Some((own, stops)) if *own == run => stops,
+            _ => self.outdated_stops_of_holder(),
+        }
+    }
+
+    pub(super) fn hand_over_guest(
+        &mut self,
+        from: Option<RunId>,
+        attachment: AttachmentNumber,
+    ) -> Result<(), Refusal> {
+        let stops = self.outdated_stops_of_holder().to_vec();
+        let is_repeated = (self.attachments.holder()).is_some_and(|it| it.number == attachment);
+        self.change_attachments(|list| list.hand_over(from, attachment))?;
+        if !is_repeated {
+            let first = RunId {
+                attachment,
+                count: 1,
+            };
+            self.outdated_stops = (!stops.is_empty()).then_some((first, stops));
+        }
+        Ok(())
     }
 
     pub(super) fn detach(&mut self, host: &HostName) {

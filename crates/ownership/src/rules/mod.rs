@@ -176,10 +176,12 @@ impl DiskRecord {
             }
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::Resume(host, saved) => self.resume(host, *saved)?,
-            Change::TrustMemory => self.attachments.trust_memory(),
-            Change::HandOver { from, to } => {
-                self.change_attachments(|list| list.hand_over(*from, *to))?;
+            Change::TrustMemory => {
+                self.attachments.trust_memory();
+                self.outdated_stops = None;
             }
+            Change::TrustEarlierRun => self.attachments.trust_memory(),
+            Change::HandOver { from, to } => self.hand_over_guest(*from, *to)?,
             Change::Bind { host, run, process } => {
                 self.change_attachments(|list| list.bind(host, *run, *process))?;
             }

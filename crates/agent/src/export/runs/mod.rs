@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tidewater_device::Request;
 use tidewater_ownership::{
     Attachment, AttachmentNumber, Change, DiskId, DiskRecord, Entry, Epoch, Goodbye, Position,
-    Process, Refusal, Requester, RunId, Way,
+    Process, Refusal, Requester, RunId, Way, passed,
 };
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -272,7 +272,7 @@ impl Runs {
                 process,
                 run,
                 oldest_memory: list.get(run.attachment).and_then(Attachment::oldest_memory),
-                outdated_stops: record.outdated_stops_of_holder().to_vec(),
+                outdated_stops: record.outdated_stops_for(run).to_vec(),
                 is_follower: is_follower.into(),
                 connections: 0.into(),
                 told_size_bytes: 0.into(),
@@ -361,6 +361,12 @@ impl Presence {
         (self.host.guest_list).change(|it| it.stop(&record, user.run, user.process, position));
     }
 
+    /// Notes that the guest in this process is getting its first answer since its rings were started at `position`.
+    pub(super) fn note_passing(&self, position: u64) {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        (self.host.guest_list).change(|it| it.pass(&record, user.run, user.process, position));
+    }
+
     /// Notes that the guest in this process has been told this size.
     pub(super) fn note_told_size(&self, size_bytes: u64) {
         self.user
@@ -369,9 +375,11 @@ impl Presence {
         self.runs.changed.notify_one();
     }
 
-    /// Whether the guest of the run before is known to have run on from `position`.
-    pub(super) fn has_run_on_from(&self, position: u64) -> bool {
-        self.user.outdated_stops.contains(&position)
+    /// Whether the guest of the run before is known to have run on from `position`, if it `has_stopped` there, or
+    /// else to have had an answer beyond it.
+    pub(super) fn has_run_on_from(&self, position: u64, has_stopped: bool) -> bool {
+        let stops = &self.user.outdated_stops;
+        stops.contains(&passed(position)) || (has_stopped && stops.contains(&position))
     }
 
     /// The start of the oldest write session on which the guest in this process may rely.
