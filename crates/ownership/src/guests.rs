@@ -64,6 +64,12 @@ pub struct Guest {
     /// Once a request has been answered after a stop, its position is kept as [`passed`].
     #[serde(default)]
     past_stops: Vec<u64>,
+    /// Whether a kernel has taken the disk over from firmware, which will take it back when the guest reboots.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    shows_boots: bool,
+    /// Whether its guest is being served on the vhost-user socket.
+    #[serde(skip)]
+    is_served: bool,
 }
 
 /// How a connection that has said goodbye relates to the others of its process.
@@ -262,7 +268,7 @@ impl Guests {
     pub fn begin(&mut self, record: &DiskRecord, run: RunId, process: Process, since: Epoch) {
         if let Some(place) = self.place(record, run, process) {
             let guest = &mut self.0[place];
-            guest.has_begun = true;
+            (guest.has_begun, guest.is_served) = (true, true);
             guest.relies_since.get_or_insert(since);
             guest.past_stops.splice(..0, guest.stopped_at.take());
             guest.past_stops.truncate(STOPS_MAX);
@@ -314,6 +320,30 @@ impl Guests {
         if let Some(place) = self.place(record, run, process) {
             self.0[place].relies_since = since;
         }
+    }
+
+    /// Notes that the guest in `process` is no longer being served, as after a reset of its device.
+    pub fn halt(&mut self, record: &DiskRecord, run: RunId, process: Process) {
+        if let Some(place) = self.place(record, run, process) {
+            self.0[place].is_served = false;
+        }
+    }
+
+    /// Notes that the guest in `process` is booting, and so relies on nothing from before on any of its disks. One
+    /// that is being served has begun in this boot. `shows_boots` says whether this disk will show the next boot too.
+    pub fn boot(&mut self, record: &DiskRecord, run: RunId, process: Process, shows_boots: bool) {
+        if let Some(place) = self.place(record, run, process) {
+            (self.0[place].shows_boots, self.0[place].is_served) = (shows_boots, false);
+        }
+        for guest in (self.0.iter_mut()).filter(|it| it.process == process && !it.is_served) {
+            guest.relies_since = None;
+        }
+    }
+
+    /// Whether [`Guests::boot`] will be called when the guest in `process` reboots. Any other reset is then no boot.
+    pub fn shows_boots(&self, process: Process) -> bool {
+        let is_plugged = |it: &&Guest| it.is_seen && !it.is_fenced && !it.has_left();
+        (self.0.iter().filter(is_plugged)).any(|it| it.process == process && it.shows_boots)
     }
 
     /// Whether [`Guests::begin`] has been called for this run.
@@ -378,6 +408,8 @@ impl Guests {
                 left_as_after: None,
                 stopped_at: None,
                 past_stops: Vec::new(),
+                shows_boots: false,
+                is_served: false,
             });
             self.0.len() - 1
         });

@@ -280,6 +280,26 @@ fn outdated_stops_outlast_a_look_but_not_an_operators_word() {
 }
 
 #[test]
+fn a_boot_on_one_disk_ends_the_reliance_on_another_unless_that_has_begun_anew() {
+    let (mut host, mut data) = (Host::new(1), Host::new(2).record);
+    data.name = "data".parse().unwrap();
+    let run = host.connect(QEMU).unwrap();
+    host.guests.connect(&data, run, QEMU);
+    host.guests.begin(&data, run, QEMU, Epoch(1));
+    host.guests.halt(&data, run, QEMU);
+    host.guests.boot(&host.record, run, QEMU, false);
+    assert_eq!(host.guests.relies_since(&data, run, QEMU), None);
+    assert!(!host.guests.shows_boots(QEMU));
+
+    host.guests.begin(&data, run, QEMU, Epoch(2));
+    host.guests.boot(&host.record, run, QEMU, true);
+    assert_eq!(host.guests.relies_since(&data, run, QEMU), Some(Epoch(2)));
+    assert!(host.guests.shows_boots(QEMU));
+    host.guests.close(&host.record, run, QEMU, Goodbye::Last);
+    assert!(!host.guests.shows_boots(QEMU), "the disk is unplugged");
+}
+
+#[test]
 fn a_look_counts_as_unwritten_although_the_record_has_named_its_process_first() {
     let mut host = Host::new(1);
     let saved = host.visit(Process::Remote);

@@ -91,8 +91,19 @@ pub trait Disk: Send + Sync + 'static {
         false
     }
 
-    /// Tells the disk that the guest has had an error for the loss of its writes, or has given way to another.
+    /// Tells the disk that the guest has had an error for the loss of its writes.
     fn note_no_reliance(&self) {}
+
+    /// Tells the disk that another driver has taken the device, which shows that the guest is booting. If a kernel has
+    /// followed firmware, this device `shows_boots`.
+    fn note_boot(&self, _shows_boots: bool) {
+        self.note_no_reliance();
+    }
+
+    /// Whether this or another device of the guest will show its next boot. Nothing else then ends its reliance on lost writes.
+    fn shows_boots(&self) -> bool {
+        false
+    }
 
     /// Whether the hypervisor was expected to bring a guest's memory along. If not, such a guest's cache may be
     /// out of date, and it gets nothing but errors until it reboots.

@@ -120,8 +120,8 @@ impl<D: Disk> Requests<D> {
 
     /// Gives the guest errors from `request` on, if that could hide a loss from before its device was reset.
     ///
-    /// Every boot begins by reading the first sector, but a guest that wakes may do so too. So if writes were
-    /// unflushed, such a guest may only read.
+    /// Unless its firmware shows each boot, that must be guessed. Every boot begins by reading the first sector, but a
+    /// guest that wakes may do so too. So if writes were unflushed, such a guest may only read.
     pub(crate) fn check_reliance(&mut self, setup: &Setup, request: &Request) {
         if self.is_cleared {
             return;
@@ -130,7 +130,9 @@ impl<D: Disk> Requests<D> {
             return;
         };
         let may_be_boot = match request {
-            Request::Read { offset, .. } if self.is_beginning => *offset == 0,
+            Request::Read { offset, .. } if self.is_beginning => {
+                *offset == 0 && !self.disk.shows_boots()
+            }
             Request::Read { .. } => return,
             _ => false,
         };
@@ -309,7 +311,10 @@ impl<D: Disk> Requests<D> {
             .take(COMPLETIONS_PER_INTERRUPT_MAX)
         {
             let outcome = outcome.unwrap_or_else(|lost| {
-                self.disk.note_no_reliance();
+                // Without this, a boot that no firmware shows could never use the disk.
+                if !self.disk.shows_boots() {
+                    self.disk.note_no_reliance();
+                }
                 mark_writes_lost(setup, &lost)
             });
             if matches!(outcome, Outcome::Done(_)) {

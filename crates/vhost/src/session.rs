@@ -16,6 +16,7 @@ use tidewater_device::{BlockDevice, Request};
 use tokio::time::{sleep, sleep_until};
 use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
+use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 
 use crate::block::Outcome;
 use crate::disk::{Disk, GuestState, WriteSessionId};
@@ -234,9 +235,14 @@ impl<'a, D: Disk> Session<'a, D> {
     /// same features. So other features show a boot, in which firmware and kernel take turns.
     fn note_driver(&mut self) {
         let features = self.setup().driver_features();
-        let is_other = (self.driver_features.replace(features)).is_some_and(|it| it != features);
-        if is_other && self.setup().session_state() == SessionState::New {
-            self.disk.note_no_reliance();
+        let other = (self.driver_features.replace(features)).filter(|it| *it != features);
+        if let Some(before) = other
+            && self.setup().session_state() == SessionState::New
+        {
+            // Kernels accept indirect descriptors, and SeaBIOS and OVMF do not.
+            let is_kernel = |features| features & 1 << VIRTIO_RING_F_INDIRECT_DESC != 0;
+            self.disk
+                .note_boot(is_kernel(features) && !is_kernel(before));
         }
     }
 

@@ -291,6 +291,16 @@ impl tidewater_vhost::Disk for Hypervisor {
         }
     }
 
+    fn note_boot(&self, shows_boots: bool) {
+        if let Some(presence) = &*self.presence.lock() {
+            presence.note_boot(shows_boots);
+        }
+    }
+
+    fn shows_boots(&self) -> bool {
+        (self.presence.lock().as_ref()).is_some_and(Presence::shows_boots)
+    }
+
     fn expects_arrival(&self) -> bool {
         (self.presence.lock().as_ref()).is_some_and(Presence::expects_memory)
     }
@@ -342,10 +352,11 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn guest_changed(&self, state: GuestState) {
-        if let (GuestState::Running(Some([since, _])), Some(presence)) =
-            (state, &*self.presence.lock())
-        {
-            presence.note_running(Epoch(since));
+        if let Some(presence) = &*self.presence.lock() {
+            match state {
+                GuestState::Running(Some([since, _])) => presence.note_running(Epoch(since)),
+                _ => presence.note_halt(),
+            }
         }
         if state != GuestState::Stopped
             && self.presence.lock().is_none()

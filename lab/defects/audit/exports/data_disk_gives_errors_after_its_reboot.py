@@ -5,7 +5,8 @@ Instead the new boot reads the disk, and gets only errors from its first write o
 It needs exports_rig.py and qemu_rig.py.
 
     control     the agent does not restart
-    unflushed   nor does it here, but the guest has an unflushed write"""
+    unflushed   nor does it here, but the guest has an unflushed write
+    boot-disk   the same, and it has a second disk, which its firmware does open"""
 import fcntl
 import os
 import signal
@@ -18,12 +19,16 @@ import qemu_rig as rig
 def mount(): rig.sh('mount -o loop,commit=300 ash.device ash')
 rig.sh('mkdir ash && truncate -s 600M ash.device && mkfs.ext4 -q -b 4096 ash.device'); mount(); rig.mounts.append('ash')
 site = rig.Site('ash', 'birch'); vm = rig.Machine(site, processors=1, options='-boot strict=on')
-rig.tw('disk create db --size 16M --host ash --vm web'); vm.start('birch', 'db')
+has_boot_disk = 'boot-disk' in rig.sys.argv
+rig.tw('disk create db --size 16M --host ash --vm web')
+if has_boot_disk: rig.tw('disk create root --size 16M --host birch --vm web')
+vm.start('birch', 'db root' if has_boot_disk else 'db')
+if has_boot_disk: assert vm.qmp('qom-set', path='/machine/peripheral-anon/device[1]', property='bootindex', value=1) == {}
 def write(text, block): assert vm.run(f'yes {text} | dd of=/dev/vda bs=4096 seek={block} count=1 iflag=fullblock oflag=direct status=none') == 0
 def fsync(): return vm.run('dd if=/dev/zero of=/dev/vda count=0 conv=notrunc,fsync status=none')
 assert vm.run('exec 7</dev/vda') == 0
 write('old', 1); assert fsync() == 0; time.sleep(3)
-if 'unflushed' in rig.sys.argv: write('new', 9)
+if 'unflushed' in rig.sys.argv or has_boot_disk: write('new', 9)
 elif not rig.IS_CONTROL: site.restart('birch', signal.SIGTERM)
 assert vm.run('dd if=/dev/vda of=/dev/null skip=80 count=1 iflag=direct status=none') == 0
 root = os.open(f'{rig.ROOT}/ash', os.O_RDONLY); site.daemons['ash'].send_signal(signal.SIGSTOP)

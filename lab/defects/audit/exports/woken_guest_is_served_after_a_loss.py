@@ -6,6 +6,8 @@ It needs exports_rig.py and qemu_rig.py.
     (nothing)     some process has had one failed read before the sleep. The writer's fsync then succeeds
     stale-read    the woken guest reads the first sector and then its block, and gets the old bytes with no error
     migrates      the guest has had no error, and is migrated while it sleeps
+    restarts      as with nothing, but the guest's agent has restarted since the write
+    no-firmware   as with nothing, but the firmware opens none of the guest's disks
     control       the guest does not sleep"""
 import fcntl
 import os
@@ -18,7 +20,7 @@ import qemu_rig as rig
 
 def mount(): rig.sh('mount -o loop,commit=300 ash.device ash')
 rig.sh('mkdir ash && truncate -s 600M ash.device && mkfs.ext4 -q -b 4096 ash.device'); mount(); rig.mounts.append('ash')
-site = rig.Site('ash', 'birch', 'cedar'); vm = rig.Machine(site, processors=1)
+site = rig.Site('ash', 'birch', 'cedar'); vm = rig.Machine(site, processors=1, options='-boot strict=on' if 'no-firmware' in rig.sys.argv else '')
 rig.tw('disk create db --size 16M --host ash --vm web'); vm.start('birch', 'db')
 def write(text, block): assert vm.run(f'yes {text} | dd of=/dev/vda bs=4096 seek={block} count=1 iflag=fullblock oflag=direct status=none') == 0
 def fsync(): return vm.run('dd if=/dev/zero of=/dev/vda count=0 conv=notrunc,fsync status=none')
@@ -26,6 +28,7 @@ def stored(): return bytes(rig.open_nbd(f'nbd://{site.ip("ash")}:7600/follow/db'
 assert vm.run('exec 7</dev/vda') == 0
 write('old', 1); assert fsync() == 0; time.sleep(3)
 write('new', 9); assert stored() == b'new'
+if 'restarts' in rig.sys.argv: site.restart('birch', signal.SIGTERM); assert vm.run('dd if=/dev/vda of=/dev/null skip=80 count=1 iflag=direct status=none') == 0
 root = os.open(f'{rig.ROOT}/ash', os.O_RDONLY); site.daemons['ash'].send_signal(signal.SIGSTOP)
 fcntl.ioctl(root, 0x8004587d, struct.pack('I', 2)); os.close(root)  # EXT4_IOC_SHUTDOWN, which writes nothing more.
 site.end('ash'); rig.await_('the unmount', lambda: not rig.sh('umount ash', False).returncode); mount(); site.start('ash')

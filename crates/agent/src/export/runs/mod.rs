@@ -396,6 +396,23 @@ impl Presence {
         }
     }
 
+    /// Notes that the guest in this process is no longer being served.
+    pub(super) fn note_halt(&self) {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        (self.host.guest_list).change(|it| it.halt(&record, user.run, user.process));
+    }
+
+    /// Notes that the guest in this process is booting, and whether this disk will show its next boot.
+    pub(super) fn note_boot(&self, shows_boots: bool) {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        (self.host.guest_list).change(|it| it.boot(&record, user.run, user.process, shows_boots));
+    }
+
+    /// Whether any disk of this process will show its guest's next boot.
+    pub(super) fn shows_boots(&self) -> bool {
+        (self.host.guest_list.borrow()).shows_boots(self.user.process)
+    }
+
     /// Notes that a guest in this process has begun to use the disk, and relies on nothing from before.
     pub(super) fn note_new_guest(&self) {
         self.user.is_follower.store(false, Ordering::SeqCst);
