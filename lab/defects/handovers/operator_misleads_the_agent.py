@@ -39,13 +39,16 @@ def no_resume() -> None:
     expect_barred(restored, "outdated memory that was loaded with no `--resume`")
 
 
-def copied_memory(host: str) -> None:
+def copied_memory(host: str, pauses: int = 0) -> None:
     """A guest's memory is copied, and the guest runs on, writes and is shut down. The copy is then restored on `host`."""
     create()
     vm = boot("ash", 1)
     vm.pause()
     memory = vm.memory()
     assert vm.writes(2), "the guest cannot go on"
+    for _ in range(pauses):
+        vm.pause()
+        assert vm.writes(2), "the guest cannot go on"
     vm.shut_down()
     expect_barred(restore(memory, host), "a copy of the memory of a guest that ran on")
 
@@ -63,6 +66,7 @@ play(
         "no-resume": (no_resume, ("nbd",)),
         "copied-memory": (partial(copied_memory, "ash"), SOCKETS),
         "copied-elsewhere": (partial(copied_memory, "birch"), SOCKETS),
+        "many-pauses": (partial(copied_memory, "ash", 32), ("vhost",)),
         "shared-export": (shared_export, ("tcp",)),
     }
 )
