@@ -43,4 +43,4 @@ The guesses remain for two kinds of guest.
 `a_boot_on_one_disk_ends_the_reliance_on_another_unless_that_has_begun_anew` is in `ownership`.
 
 The stories run Linux on SeaBIOS, and OVMF was not run. They are `woken_guest_is_served_after_a_loss.py`, whose variants `no-firmware` and `migrates` are expected to fail, and `data_disk_gives_errors_after_its_reboot.py`, whose variant `unflushed` is.
-The first no longer requires that the power cut has really lost the write. That failed now and then, and the guest must get errors either way.
+The first, like `guest_that_sleeps_is_not_told_of_lost_writes.py`, no longer requires that the power cut has really lost the write. That failed now and then, and the guest must get errors either way.

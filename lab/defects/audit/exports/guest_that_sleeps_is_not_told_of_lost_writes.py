@@ -28,7 +28,7 @@ write('new', 9); assert stored() == b'new'
 root = os.open(f'{rig.ROOT}/ash', os.O_RDONLY); site.daemons['ash'].send_signal(signal.SIGSTOP)
 fcntl.ioctl(root, 0x8004587d, struct.pack('I', 2)); os.close(root)  # EXT4_IOC_SHUTDOWN, which writes nothing more.
 site.end('ash'); rig.await_('the unmount', lambda: not rig.sh('umount ash', False).returncode); mount(); site.start('ash')
-assert rig.until(lambda: rig.run('disk attach db --host birch').returncode == 0, 20), rig.run('alerts').said; assert stored() != b'new'
+assert rig.until(lambda: rig.run('disk attach db --host birch').returncode == 0, 20), rig.run('alerts').said
 if not rig.IS_CONTROL:
     vm.run('echo deep >/sys/power/mem_sleep; echo mem >/sys/power/state', 1)
     rig.await_('the guest to sleep', lambda: vm.status('birch') == 'suspended'); vm.qmp('system_wakeup')
