@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures_util::future::join;
-use tidewater_device::Buffer;
+use tidewater_device::{Buffer, SECTOR_BYTES};
 
 use super::Checksums;
 use super::damage::sectors_in;
@@ -17,9 +17,9 @@ use super::table::{self, PAGE_BLOCKS, Page, UNKNOWN, sums_of};
 use crate::log::frame::zeroes;
 use crate::storage::{
     Access, Completion, File, Operation, UnsyncedWrites, Witness, block_on, is_blocking,
-    is_media_error, on_blocking_thread, unblock,
+    is_media_error, is_out_of_space, on_blocking_thread, unblock,
 };
-use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, within};
+use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, pieces, within};
 
 /// Reads list no more damaged blocks than this, and fail at the others all the same. The value is a judgement.
 const DAMAGED_BLOCKS_MAX: usize = 4096;
@@ -125,7 +125,11 @@ impl Checksums {
         let mut state = self.state.lock();
         for (block, (found, right)) in blocks.numbers().zip(found.iter().zip(right)) {
             if found == right {
-                state.damaged.remove(&block);
+                // The list may have been all that knew this checksum.
+                if state.damaged.remove(&block).is_some() {
+                    let (first, sums) = (block, vec![*right]);
+                    state.change(SumsChange::Written { first, sums });
+                }
             } else if state.damaged.len() < DAMAGED_BLOCKS_MAX {
                 state.note_damage(block, *right);
             }
@@ -280,13 +284,17 @@ impl Checksums {
 
         intent.is_writing = true;
         let offset = bytes.start;
-        Arc::clone(&self.file)
-            .submit(Operation::Write {
-                offset,
-                parts,
-                durably,
-            })
-            .await?;
+        let write = Operation::Write {
+            offset,
+            parts: parts.clone(),
+            durably,
+        };
+        if let Err(error) = Arc::clone(&self.file).submit(write).await {
+            if is_out_of_space(&error) {
+                intent.is_writing = Box::pin(self.doubt_landed(&bytes, &parts)).await.is_err();
+            }
+            return Err(error);
+        }
         intent.is_writing = false;
 
         let mut state = self.state.lock();
@@ -317,6 +325,21 @@ impl Checksums {
             state.change(SumsChange::Unproven(BlockRange::single(edge.block)));
         }
         Ok(concerns_damage)
+    }
+
+    /// Follows a write of `parts` to `bytes` that has found no space. A block that has none of its sectors was left
+    /// alone, and keeps its checksum. The others become unproven.
+    async fn doubt_landed(&self, bytes: &ByteRange, parts: &[Bytes]) -> io::Result<()> {
+        let found = Arc::clone(&self.file).submit(Operation::Read(bytes.clone()));
+        let (found, new) = (found.await?, parts.concat());
+        let has_landed = |sector: &ByteRange| {
+            found[within(sector, bytes.start)] == new[within(sector, bytes.start)]
+        };
+        let landed = pieces(bytes.clone(), SECTOR_BYTES).filter(has_landed);
+        let landed = BlockSet::from_iter(landed.map(BlockRange::covering));
+        let mut state = self.state.lock();
+        (landed.iter()).for_each(|run| state.change(SumsChange::Unproven(run)));
+        Ok(())
     }
 
     /// Reads and judges the blocks that `whole` has and `bytes` has only in part.

@@ -8,7 +8,7 @@
 //!
 //! 1. A block is written only while the log durably calls it *open*.
 //! 2. *Settling* syncs the image, then logs the new checksums, and only then closes their blocks.
-//! 3. A block that a crash has left open, or whose write has failed, is *unproven*. It is not checked until it has
+//! 3. A block that a crash has left open, or that a failed write may have changed, is *unproven*. It is not checked until it has
 //!    been written again, or read in the background. The blocks of an image that had no checksums start out so too.
 //!
 //! A batch opens just its own blocks. A single write opens a whole region, which stays open while it is in use. So

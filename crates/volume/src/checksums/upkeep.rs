@@ -17,7 +17,9 @@ use super::sums::{SumsChange, blocks_of};
 use super::table::{self, sums_of};
 use super::{Checksums, RETIRED_FILE, TABLE_FILE, remove_files};
 use crate::error::VolumeError;
-use crate::storage::{Access, Operation, block_on, expect_room, is_media_error, read_each_block};
+use crate::storage::{
+    Access, File, Operation, block_on, expect_room, is_media_error, read_each_block,
+};
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, in_memory};
 
 /// A region is closed once it has had no write for one or two periods of this many rounds. A shorter time would leave
@@ -295,12 +297,15 @@ impl Checksums {
         };
         drop(state);
         let run = BlockRange::new(run.start, run.end);
-        if let Some(hole) = self.hole_at(run)?.filter(|hole| hole.len() >= STEP_BLOCKS) {
+        if let Some(hole) = self
+            .sound_hole_at(run)?
+            .filter(|hole| hole.len() >= STEP_BLOCKS)
+        {
             let range = self.ranges.enqueue(hole.numbers(), Access::Read);
             block_on(range.granted());
             // A write that nobody waits for any more may still be on its way.
             block_on(Arc::clone(&self.file).submit(Operation::Drain))?;
-            if let Some(hole) = self.hole_at(hole)? {
+            if let Some(hole) = self.sound_hole_at(hole)? {
                 self.state.lock().change(SumsChange::Zeroed(hole));
                 upkeep.proven_to = hole.end;
             }
@@ -327,6 +332,12 @@ impl Checksums {
     /// Returns the hole with which `blocks` begin, if any.
     pub(super) fn hole_at(&self, blocks: BlockRange) -> io::Result<Option<BlockRange>> {
         let data = self.file.seek_data(blocks.start * BLOCK_BYTES)?;
+        Ok(blocks.before(data.map_or(u64::MAX, |offset| offset / BLOCK_BYTES)))
+    }
+
+    /// Like [`Checksums::hole_at`], but it ends at a block that is known to be damaged.
+    fn sound_hole_at(&self, blocks: BlockRange) -> io::Result<Option<BlockRange>> {
+        let data = self.seek_data(blocks.start * BLOCK_BYTES)?;
         Ok(blocks.before(data.map_or(u64::MAX, |offset| offset / BLOCK_BYTES)))
     }
 
