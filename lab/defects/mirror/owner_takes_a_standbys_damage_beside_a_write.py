@@ -1,4 +1,4 @@
-"""A sector rots on a sync standby, and nobody knows. The guest writes another sector of the same block. The owner loses power before it
+"""Two sectors rot on a sync standby, and nobody knows. The guest writes another sector of the same block. The owner loses power before it
 has logged that write, and the standby's agent restarts. The owner must keep its own flushed sector. With `logged` the owner has logged that
 write, and lacks only a later one elsewhere. With `twice` it loses power again before the standby is back.
 With `control` the standby's agent keeps running. This needs the debug binary."""
@@ -11,7 +11,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 import nbd
 import sites
-from sites import NEW, OLD, OTHER, Machine, until
+from hidden_damage import damage_unnoticed
+from sites import NEW, OLD, Machine, until
 
 ash, birch = Machine("ash", "agent"), Machine("birch", "agent")
 Machine("cedar", "controller")
@@ -23,10 +24,9 @@ sites.protect(birch)
 (image,) = glob.glob(f"{birch.dir}/agent/copies/*/image.raw")
 with open(image, "r+b", buffering=0) as file:
     assert until(lambda: os.pread(file.fileno(), 1, 0)[0] == OLD)
-    file.write(bytes([OTHER]) * 512)
-    os.fsync(file)
+damage_unnoticed(image, 0)
 
-guest, offset = ash.connect(), 512
+guest, offset = ash.connect(), 1024
 if "logged" in sys.argv:
     guest.pwrite(bytes([NEW]) * 512, offset, nbd.CMD_FLAG_FUA)
     offset = 8192

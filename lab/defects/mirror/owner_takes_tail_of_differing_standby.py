@@ -10,7 +10,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 import nbd
 import sites
-from sites import NEW, OLD, OTHER, Machine, until
+from hidden_damage import damage_unnoticed
+from sites import NEW, OLD, Machine, until
 
 ash, birch = Machine("ash", "agent"), Machine("birch", "agent")
 Machine("cedar", "controller")
@@ -20,15 +21,13 @@ sites.start_all()
 sites.create(ash)
 sites.protect(birch)
 (image,) = glob.glob(f"{birch.dir}/agent/copies/*/image.raw")
-with open(image, "r+b", buffering=0) as file:
-    file.write(bytes([OTHER]) * 512)
-    os.fsync(file)
+damage_unnoticed(image, 0)
 assert sites.run("disk verify db").returncode == 1
 assert until(lambda: "copy_differs" in sites.alerts())
 
 guest = ash.connect()
 stall.write_text("60000")
-sites.finish(guest, guest.aio_pwrite(nbd.Buffer.from_bytearray(bytearray([NEW]) * 512), 512), 0.5)
+sites.finish(guest, guest.aio_pwrite(nbd.Buffer.from_bytearray(bytearray([NEW]) * 512), 1024), 0.5)
 assert until(lambda: not stall.exists()), "this needs the debug binary"
 ash.cut_power()
 if sys.argv[1:] != ["control"]:

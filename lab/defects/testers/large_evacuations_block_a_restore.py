@@ -11,7 +11,9 @@ start_controller(); agent(ASH); agent('birch'); hosts_up(ASH, 'birch')
 def create(number):
     c = http.client.HTTPConnection(IP, 7400)
     c.request('POST', '/v1/disks', json.dumps(dict(name=f'd{number}', size_bytes=4096, host=ASH)), {'content-type': 'application/json'})
-    return c.getresponse().status
+    reply = c.getresponse()
+    if reply.status == 409: print(reply.read())
+    return reply.status
 def create_all(numbers):
     with ThreadPoolExecutor(32) as pool: assert (statuses := set(pool.map(create, numbers))) <= {200, 503}, statuses
 def evacuate(): tw('evacuation cancel ' + tw(f'evacuate --host {ASH} --hold')['id']); tw(f'host uncordon {ASH}')

@@ -3,9 +3,10 @@
 A standby on birch is kept, because it differed. Much later the disk moves to birch and on to cedar, whose copy is then lost.
 With `control`, the kept copy has been discarded."""
 from operator_rig import *
+from hidden_damage import damage_unnoticed
 begin('ash', 'birch', 'cedar')
 tw('disk create db --size 4M --host ash'); put('db', b'\1' * (4 << 20)); protect('db', 'birch', '--sync'); time.sleep(1)
-with open(image('birch'), 'r+b') as f: f.seek(2 << 20); f.write(b'x' * 4096); f.flush(); os.fsync(f.fileno())
+damage_unnoticed(image('birch'), 2 << 20)
 assert run('disk verify db').returncode == 1
 tw('standby remove db'); assert until(lambda: 'copy_kept' in alerts(), 10)
 if CONTROL: tw('disk discard-copy db --host birch')

@@ -7,7 +7,7 @@ import fleet_rig
 
 fleet_rig.BIN = OLD
 add_host('ash'); add_host('birch'); start_controller()
-rollout = tw('rollout start --host ash --max-out 1' + ' --no-reboot' * IS_CONTROL)['id']; await_turn(rollout, 'ash', 'ready')
+rollout = tw('rollout start --host ash --max-out 1 --no-reboot')['id']; await_turn(rollout, 'ash', 'ready')
 tw(f'rollout take {rollout} --host ash'); say(f'rollout done {rollout} --host ash --failed'); await_turn(rollout, 'ash', 'failed', 5)
 for name in ('controller', 'ash', 'birch'): power_off(name, True); lines[name] = lines[name].replace(OLD, BIN); power_on(name); await_hosts()
 time.sleep(3); say('alerts'); done = say(f'rollout done {rollout} --host ash')
