@@ -3,7 +3,6 @@ power before it has logged that write, and the standby's agent restarts. The own
 the standby's agent keeps running. This needs the debug binary."""
 
 import glob
-import os
 import sys
 from pathlib import Path
 
