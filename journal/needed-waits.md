@@ -31,3 +31,11 @@ The 10 to 20 s before the catch-up prevent no loss. They keep a guest from being
 - **A promotion slows a guest that outruns the link (P43).** That is the throttle of every move, without which it would never end. It lasts only while an operator's move to the standby does.
 - **An asynchronous standby costs a guest some of its rate (P43).** That is the owner's own log, and no wait for the standby.
 - **A move that waits for room, or whose source's drive hangs, does not give up (P21).** Its peer answers, and `--give-up` counts only time without the peer. Failing it would lose nothing, because a destination is kept while its owner is not sound. It would only discard what was copied. `move_stuck` or `drive_unavailable` fires meanwhile.
+
+## A second reading
+
+A reader who had not written these found that 1, 3, 4 and 6 hold, and so does 2 for a disk with a replica. The rest is not shown to prevent a loss, and the promises' words are unchanged.
+
+- **2, for a disk that never had a replica.** A fence that the owner has missed was never confirmed, so no other guest can have written.
+- **5** prevents a silent wrong answer, and no loss. If S has kept the disk, W is gone either way.
+- **7** holds only if a roll call ignores a kept copy, because a destination is kept while its owner is in doubt.

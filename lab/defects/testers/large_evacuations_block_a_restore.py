@@ -14,7 +14,7 @@ def create(number):
     return c.getresponse().status
 def create_all(numbers):
     with ThreadPoolExecutor(32) as pool: assert (statuses := set(pool.map(create, numbers))) <= {200, 503}, statuses
-def evacuate(): tw('evacuation cancel ' + tw(f'evacuate --host {",".join(SOURCES)} --hold')['id']); [tw(f'host uncordon {it}') for it in SOURCES]
+def evacuate(): tw('evacuation cancel ' + tw(f'evacuate --host {SOURCES[0]} --host {SOURCES[1]} --hold')['id']); [tw(f'host uncordon {it}') for it in SOURCES]
 create_all(range(2600)); evacuate(); evacuate(); evacuate()
 create_all(range(2600, 2800 if CONTROL else 3400))
 for attempt in range(6):  # The entries are in the order of their random ids.

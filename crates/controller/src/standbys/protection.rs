@@ -56,7 +56,8 @@ pub(crate) fn standby_changes(
         Some(standby) if standby.mode != mode => {
             let disk = &record.name;
             return Err(ApiError::conflict(format!(
-                "{disk} has an asynchronous standby. Leave out --sync, or first run `tidewater standby remove {disk}`"
+                "{disk} has an asynchronous standby, and needs a synchronous one because of --sync or because another \
+                 disk of its VM has one. First run `tidewater standby remove {disk}`"
             )));
         }
         Some(Standby {
