@@ -9,7 +9,21 @@ import time
 from pathlib import Path
 
 from bad_sectors import Drive, make_unreadable, spoil
-from common import MIB, agent, agents, current, fill, kill, path_of, read_all, run, start, tw, until, verdict
+from common import (
+    MIB,
+    agent,
+    agents,
+    current,
+    fill,
+    kill,
+    path_of,
+    read_all,
+    run,
+    start,
+    tw,
+    until,
+    verdict,
+)
 
 drive = Drive("birch")
 start()
