@@ -26,6 +26,7 @@ Independent testing then found three ways past that, and reading found a fourth.
 ## Cost and remainder
 
 A record holds up to 32 more numbers, and only after `upgrade finish`. Older stops are not checked, and neither are those that the host has forgotten in a crash, or that had not reached the record when the next run began.
+Nor are they checked on a further host, if the restored guest migrates before it is resumed. Independent testing of this fix showed the last two, too late for an attempt.
 Keeping only the valid stop would have no such bound. It was not built, because every mistake in that one number would cost a sound guest its memory.
 
 On NBD nothing can be done while a run's name is read before the save, as the manual says and scripts do. Take two histories of a guest that writes twice. In one, its memory is copied between the writes. In the other it is only paused there, and is saved after the second.
@@ -36,4 +37,4 @@ A name that counts writes, and must be read while the guest is paused, would tel
 ## Tests
 
 `guests.rs` in `ownership` has the rules. The stories are `operator_misleads_the_agent.py copied-memory vhost` and `copied_memory_is_let_in.py`, whose case `sound-without-agent` requires that sound memory is accepted.
-The first one's cases `copied-memory nbd` and `many-pauses` are expected to fail.
+The first one's cases `copied-memory nbd` and `many-pauses` are expected to fail, and so is `copied_memory_slips_past_its_stops.py`.

@@ -17,7 +17,8 @@ That takes a second to see. A pause in the last second of a migration, or while 
 
 ## Test
 
-The story of this name, which needs the real libvirt.
+The story of this name, which needs the real libvirt. `vm_move_undoes_a_late_pause.py` shows the remainder, and is expected to fail.
+No fix for that was tried. QEMU's events might show a pause that comes before the last pass. One that comes during it finds the guest paused already.
 
 ## Cost
 

@@ -340,6 +340,13 @@ impl Guests {
         }
     }
 
+    /// Notes that `process` is making a new device for the disk, which has no past and which no firmware has opened.
+    pub fn plug(&mut self, record: &DiskRecord, run: RunId, process: Process) {
+        if let Some(place) = self.place(record, run, process) {
+            (self.0[place].relies_since, self.0[place].shows_boots) = (None, false);
+        }
+    }
+
     /// Whether [`Guests::boot`] will be called when the guest in `process` reboots. Any other reset is then no boot.
     pub fn shows_boots(&self, process: Process) -> bool {
         let is_plugged = |it: &&Guest| it.is_seen && !it.is_fenced && !it.has_left();

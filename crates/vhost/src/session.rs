@@ -235,14 +235,17 @@ impl<'a, D: Disk> Session<'a, D> {
     /// same features. So other features show a boot, in which firmware and kernel take turns.
     fn note_driver(&mut self) {
         let features = self.setup().driver_features();
-        let other = (self.driver_features.replace(features)).filter(|it| *it != features);
-        if let Some(before) = other
-            && self.setup().session_state() == SessionState::New
-        {
-            // Kernels accept indirect descriptors, and SeaBIOS and OVMF do not.
-            let is_kernel = |features| features & 1 << VIRTIO_RING_F_INDIRECT_DESC != 0;
-            self.disk
-                .note_boot(is_kernel(features) && !is_kernel(before));
+        let before = self.driver_features.replace(features);
+        if self.setup().session_state() != SessionState::New {
+            return;
+        }
+        // Kernels accept indirect descriptors, and SeaBIOS and OVMF do not.
+        let is_kernel = |features| features & 1 << VIRTIO_RING_F_INDIRECT_DESC != 0;
+        match before.filter(|it| *it != features) {
+            Some(before) => (self.disk).note_boot(is_kernel(features) && !is_kernel(before)),
+            // The kernel that this firmware follows may have been seen only by an earlier server.
+            None if !is_kernel(features) && self.disk.shows_boots() => self.disk.note_boot(false),
+            None => {}
         }
     }
 

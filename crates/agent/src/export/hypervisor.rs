@@ -232,6 +232,9 @@ impl tidewater_vhost::Disk for Hypervisor {
         if self.attachment().is_none() {
             self.enter_again(Way::NewDevice).await;
         }
+        if let Some(presence) = &*self.presence.lock() {
+            presence.note_plug();
+        }
     }
 
     /// The hypervisor keeps the id until the guest reboots. So a fenced guest stays fenced when its

@@ -408,6 +408,12 @@ impl Presence {
         (self.host.guest_list).change(|it| it.boot(&record, user.run, user.process, shows_boots));
     }
 
+    /// Notes that this process is making a new device for the disk.
+    pub(super) fn note_plug(&self) {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        (self.host.guest_list).change(|it| it.plug(&record, user.run, user.process));
+    }
+
     /// Whether any disk of this process will show its guest's next boot.
     pub(super) fn shows_boots(&self) -> bool {
         (self.host.guest_list.borrow()).shows_boots(self.user.process)
