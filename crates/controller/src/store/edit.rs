@@ -90,8 +90,7 @@ impl RegistryUpdate {
 
     /// Writes an entry, whatever its present value is.
     pub(crate) fn put<T: Entry>(mut self, id: &T::Id, value: &T) -> Self {
-        let cut = value.cut_to(self.cluster_version);
-        let json = serde_json::to_vec(cut.as_ref().unwrap_or(value))
+        let json = super::compatibility::encode(value, self.cluster_version)
             .expect("entries came from JSON, and have text keys");
         self.transaction = self.transaction.put(T::key(id), json);
         self

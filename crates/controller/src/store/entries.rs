@@ -36,43 +36,12 @@ use crate::rollout::{JourneyEntry, RolloutEntry, Roster, Sequence, Turn};
 pub(crate) const HEAD: &str = "head";
 
 /// A type of value in the registry, and the keys under which it is stored.
-pub(crate) trait Entry: Serialize + DeserializeOwned {
+pub(crate) trait Entry: Serialize + DeserializeOwned + 'static {
     const PREFIX: &str;
     type Id: Display + ?Sized;
 
     fn key(id: &Self::Id) -> String {
         format!("{}/{id}", Self::PREFIX)
-    }
-
-    /// What may be stored of this while the cluster has that version, unless it is all of it.
-    fn cut_to(&self, _cluster_version: Version) -> Option<Self> {
-        None
-    }
-}
-
-impl Entry for DiskRecord {
-    const PREFIX: &str = "disk";
-    type Id = DiskId;
-
-    fn cut_to(&self, cluster_version: Version) -> Option<Self> {
-        (cluster_version < Version::NOTES_OF_DOUBT).then(|| {
-            let mut record = self.clone();
-            (record.was_deleted_in_doubt, record.unheard_destination) = (false, None);
-            (record.retired.iter_mut()).for_each(|it| it.recovered_as = None);
-            record
-        })
-    }
-}
-
-impl Entry for Tombstone {
-    const PREFIX: &str = "deleted";
-    type Id = DiskId;
-
-    fn cut_to(&self, cluster_version: Version) -> Option<Self> {
-        (cluster_version < Version::NOTES_OF_DOUBT).then(|| Self {
-            was_in_doubt: false,
-            ..self.clone()
-        })
     }
 }
 
@@ -86,7 +55,9 @@ macro_rules! entries {
 }
 
 entries! {
+    "disk" / DiskId => DiskRecord,
     "name" / DiskName => NameEntry,
+    "deleted" / DiskId => Tombstone,
     "lost-standby" / DiskId => LostStandby,
     "scrub" / DiskId => ScrubEntry,
     "move" / MoveId => MoveEntry,
