@@ -63,7 +63,7 @@ pub use replica::{
     CommonPoint, EarlyWrites, PointKeeper, READERS_BYTES_MAX, ReaderBudget, Replica,
     SnapshotReader, StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
 };
-pub use salvage::Salvage;
+pub use salvage::{LentSalvage, Salvage};
 pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint, STATE_FILE};
 pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyLine, StandbyProgress, SyncAckWaiter};

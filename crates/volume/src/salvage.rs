@@ -1,8 +1,11 @@
-//! Reads a copy for a new disk that is recovered from it, although some of its sectors may be bad.
+//! Reads a copy for a disk that is recovered or rebuilt from it, although some of its sectors may be bad.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidewater_device::{Error, SECTOR_BYTES};
 
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, pieces};
@@ -11,6 +14,9 @@ use crate::{SnapshotReader, Volume};
 
 /// The pause between two tries of a sector. It is a judgement.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// How many sectors one pass may give up.
+const SECTORS_MAX: u64 = GIVEN_UP_BLOCKS_MAX * BLOCK_BYTES / SECTOR_BYTES;
 
 /// One pass over a copy's snapshot, or over its image. The copy itself does not change, so it can be tried again.
 #[derive(Debug)]
@@ -33,7 +39,7 @@ impl<'a> Salvage<'a> {
             source,
             snapshot,
             first_failure: None,
-            sectors_left: u64::from(may_give_up) * GIVEN_UP_BLOCKS_MAX * BLOCK_BYTES / SECTOR_BYTES,
+            sectors_left: u64::from(may_give_up) * SECTORS_MAX,
         }
     }
 
@@ -67,5 +73,54 @@ impl<'a> Salvage<'a> {
                 return Ok(list.marks().at(bytes.start).into());
             }
         }
+    }
+}
+
+/// Like [`Salvage`], for a reader on another host, which cannot wait for a reply that long and asks again instead.
+#[derive(Debug)]
+pub struct LentSalvage {
+    source: Arc<Volume>,
+    snapshot: Arc<SnapshotReader>,
+    may_give_up: bool,
+    /// Since when each request has failed, and how many more sectors may be given up.
+    failures: Mutex<(HashMap<ByteRange, Instant>, u64)>,
+}
+
+impl LentSalvage {
+    /// Unless it `may_give_up`, every read of a bad sector fails.
+    pub fn new(source: Arc<Volume>, snapshot: Arc<SnapshotReader>, may_give_up: bool) -> Self {
+        Self {
+            source,
+            snapshot,
+            may_give_up,
+            failures: Mutex::new((HashMap::new(), SECTORS_MAX)),
+        }
+    }
+
+    /// Returns the snapshot that is read.
+    pub fn snapshot(&self) -> &Arc<SnapshotReader> {
+        &self.snapshot
+    }
+
+    /// Like [`Salvage::read`], but fails until this very request has failed for long enough. It blocks.
+    pub fn read(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
+        let read = self.snapshot.read_with_marks(bytes.clone());
+        if !matches!(read, Err(Error::Io(_))) || !self.may_give_up {
+            return read;
+        }
+        let (failing, sectors_left) = &mut *self.failures.lock();
+        let since = *failing.entry(bytes.clone()).or_insert_with(Instant::now);
+        if !self.source.unreadable().has_lasted_since(since) {
+            return read;
+        }
+        let mut salvage = Salvage {
+            source: &self.source,
+            snapshot: Some(&self.snapshot),
+            first_failure: Some(since),
+            sectors_left: *sectors_left,
+        };
+        let read = salvage.read(bytes);
+        *sectors_left = salvage.sectors_left;
+        read
     }
 }

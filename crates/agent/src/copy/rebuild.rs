@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_nbd::Client;
+use futures_util::{StreamExt, stream};
+use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{CopyLocation, Epoch, Event};
 use tidewater_transport::Connection;
 use tidewater_volume::{ByteRange, WriteOp, crash, pieces};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::command::Command;
 use super::handle::LocalCopy;
@@ -28,6 +28,10 @@ use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
 
 /// How many requests for extents are outstanding at once. A large and empty disk's guest waits for nothing else.
 const SPANS_IN_FLIGHT: u64 = 16;
+/// How long the pieces that the standby cannot read are asked for again. It gives a sector up after 25 s.
+const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const WORK: &str = "rebuild it from the standby";
 
 /// On a standby: fences `epoch`, and serves the recovery point that has every write acknowledged in
 /// it.
@@ -47,7 +51,6 @@ pub(crate) async fn lend_point(
 
 /// On the owner's host: fills a copy that the record wants rebuilt, and asks for the disk.
 pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
-    const WORK: &str = "rebuild it from the standby";
     let mut records = copy.record_cache.subscribe();
     let mut backoff = Backoff::up_to(Duration::from_secs(1));
     loop {
@@ -110,20 +113,15 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     };
     on_blocking_thread(volume, move |volume| volume.replica().apply(erase)).await?;
     for part in pieces(0..size_bytes, SPANS_IN_FLIGHT * EXTENTS_SPAN_BYTES) {
-        let pieces = (find_data(&client, part).await?)
-            .into_iter()
-            .flat_map(|bytes| pieces(bytes, PIECE_BYTES));
-        let mut reads = stream::iter(pieces)
-            .map(|piece| read(&client, piece))
-            .buffer_unordered(PIECES_IN_FLIGHT);
-        // One write at a time, so that none is still under way when an error ends this try.
-        while let Some(writes) = timeout(REPLY_TIMEOUT, reads.try_next()).await?? {
-            on_blocking_thread(volume, |volume| {
-                writes
-                    .into_iter()
-                    .try_for_each(|write| volume.replica().apply(write))
-            })
-            .await?;
+        let data = find_data(&client, part).await?.into_iter();
+        let mut left = Vec::from_iter(data.flat_map(|bytes| pieces(bytes, PIECE_BYTES)));
+        let mut failing_since = None;
+        while let Some(error) = fetch_pieces(copy, &client, &mut left).await? {
+            if failing_since.get_or_insert_with(Instant::now).elapsed() > UNREADABLE_TIMEOUT {
+                return Err(error);
+            }
+            copy.set_error(WORK, error);
+            sleep(RETRY_INTERVAL).await;
         }
     }
     crash::point("rebuilt-before-point");
@@ -132,6 +130,34 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     })
     .await?;
     Ok(())
+}
+
+/// Copies the `left` pieces, and leaves those there that the standby cannot read. Returns the error of one of those.
+async fn fetch_pieces(
+    copy: &LocalCopy,
+    client: &Client,
+    left: &mut Vec<ByteRange>,
+) -> Result<Option<ReadError>, ReadError> {
+    let mut reads = stream::iter(std::mem::take(left))
+        .map(|piece| async move { (piece.clone(), read(client, piece).await) })
+        .buffer_unordered(PIECES_IN_FLIGHT);
+    let mut failure = None;
+    // One write at a time, so that none is still under way when an error ends this try.
+    while let Some((piece, read)) = timeout(REPLY_TIMEOUT, reads.next()).await? {
+        let writes = match read {
+            Err(error @ ReadError::Nbd(ClientError::Device(_))) => {
+                left.push(piece);
+                failure = Some(error);
+                continue;
+            }
+            read => read?,
+        };
+        on_blocking_thread(&copy.volume, |volume| {
+            (writes.into_iter()).try_for_each(|write| volume.replica().apply(write))
+        })
+        .await?;
+    }
+    Ok(failure)
 }
 
 /// Returns the ranges within `part` that are not holes. It asks about all of its spans at once.

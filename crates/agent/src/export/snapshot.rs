@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_volume::{ByteRange, SnapshotReader, unblock};
+use tidewater_volume::{ByteRange, LentSalvage, SnapshotReader, unblock};
 
 /// A device that keeps showing the same recovery point while the standby receives newer ones.
 #[derive(Debug)]
@@ -41,10 +41,29 @@ impl BlockDevice for SnapshotWithMarks {
     }
 }
 
+/// Like [`SnapshotWithMarks`], for an owner that has nothing else. A sector that stays unreadable gets a mark too.
+#[derive(Debug)]
+pub(crate) struct SalvagedSnapshot(pub Arc<LentSalvage>);
+
+impl BlockDevice for SalvagedSnapshot {
+    fn size_bytes(&self) -> u64 {
+        self.0.snapshot().size_bytes()
+    }
+
+    fn is_read_only(&self) -> bool {
+        true
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        let salvage = Arc::clone(&self.0);
+        execute(self.0.snapshot(), request, move |_, it| salvage.read(it)).await
+    }
+}
+
 async fn execute(
     snapshot: &Arc<SnapshotReader>,
     request: Request,
-    read: fn(&SnapshotReader, ByteRange) -> Result<Vec<u8>, Error>,
+    read: impl FnOnce(&SnapshotReader, ByteRange) -> Result<Vec<u8>, Error> + Send + 'static,
 ) -> Result<Reply, Error> {
     let snapshot = Arc::clone(snapshot);
     unblock(move || match request {

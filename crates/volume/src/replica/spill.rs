@@ -4,16 +4,20 @@
 //! However long the catch-up is, and however often a block is rewritten, each block takes its space
 //! only once.
 
+mod sums;
+
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use self::sums::StagedSums;
 use crate::error::Corruption;
 use crate::image::Image;
 use crate::state::Staging;
 use crate::storage::{Directory, Reader, Writer, sync_and_evict};
 use crate::units::{
-    BLOCK_BYTES, BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, overlap, within,
+    BLOCK_BYTES, BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, in_memory,
+    overlap, within,
 };
 use crate::write_op::WriteOp;
 
@@ -34,6 +38,9 @@ pub(super) struct Spill {
     /// Those present blocks that the index does not list yet.
     unlisted: BlockSet,
     index: Writer,
+    sums: StagedSums,
+    /// Whether a block has failed its checksum.
+    has_damage: bool,
 }
 
 impl Spill {
@@ -58,6 +65,8 @@ impl Spill {
             present,
             unlisted: BlockSet::default(),
             index,
+            sums: StagedSums::default(),
+            has_damage: false,
         })
     }
 
@@ -108,6 +117,8 @@ impl Spill {
             present,
             unlisted: BlockSet::default(),
             index,
+            sums: StagedSums::default(),
+            has_damage: false,
         })
     }
 
@@ -118,11 +129,15 @@ impl Spill {
     /// Stages `writes`, in order. A block that one covers only in part is first filled from `image`.
     pub(super) fn push_all(&mut self, writes: &[WriteOp], image: &Image) -> io::Result<()> {
         let mut staged = Vec::with_capacity(writes.len());
+        let mut edges = BlockSet::default();
         for write in writes {
             let blocks = write.blocks();
             for edge in [blocks.start, blocks.end - 1] {
                 let bytes = self.bytes(BlockRange::single(edge));
                 let is_covered = overlap(&bytes, &write.bytes()).as_ref() == Some(&bytes);
+                if !is_covered {
+                    edges.insert(BlockRange::single(edge));
+                }
                 if !is_covered && !self.present.contains(edge) && !image.is_hole(&bytes)? {
                     staged.push(image.read_as_write(bytes)?);
                     self.add(BlockRange::single(edge));
@@ -141,7 +156,55 @@ impl Spill {
                 }
             }
         }
-        self.data.apply_all(&staged)
+        // A block that is written in part gets a new checksum, which must not cover damage in the rest.
+        let edges = Vec::from_iter(edges.iter().map(|run| self.bytes(run)));
+        self.check(&edges);
+        self.data.apply_all(&staged)?;
+        for write in writes {
+            let (offset, data) = (write.bytes().start, write.payload());
+            let first = offset.div_ceil(BLOCK_BYTES);
+            self.sums.forget(write.blocks());
+            let aligned = data.get(in_memory(first * BLOCK_BYTES - offset)..);
+            self.sums.note(first, aligned.unwrap_or_default());
+        }
+        (edges.iter()).for_each(|it| self.sums.forget(BlockRange::covering(it.clone())));
+        for (edge, data) in edges
+            .iter()
+            .zip(self.data.read_all(&edges).unwrap_or_default())
+        {
+            self.sums.note(edge.start / BLOCK_BYTES, &data);
+        }
+        Ok(())
+    }
+
+    /// Notes if any of `pieces` fails its checksums. What cannot be read is left to whoever needs it.
+    fn check(&mut self, pieces: &[ByteRange]) {
+        let mut read = (pieces.iter()).zip(self.data.read_all(pieces).unwrap_or_default());
+        self.has_damage |= read.any(|(at, data)| !self.sums.fit(at.start / BLOCK_BYTES, &data));
+    }
+
+    /// Reads all that is staged back from the drive, and returns whether any of it has changed. It must be durable.
+    pub(super) fn is_damaged(&mut self, step_bytes: u64) -> bool {
+        self.data.file().evict(0..self.data.size_bytes());
+        let mut from = 0;
+        while !self.has_damage {
+            let (mut pieces, mut bytes) = (Vec::new(), 0);
+            while bytes < step_bytes
+                && let Some(piece) = self.first_piece_from(from)
+            {
+                from = piece.end;
+                if !self.sums.has_any_in(piece) {
+                    continue;
+                }
+                bytes += piece.len_bytes();
+                pieces.push(self.bytes(piece));
+            }
+            if pieces.is_empty() {
+                break;
+            }
+            self.check(&pieces);
+        }
+        self.has_damage
     }
 
     /// Stages `writes`, which together must cover whole blocks. After an error none of them counts.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tidewater_ownership::{Epoch, Event};
 use tidewater_transport::Connection;
-use tidewater_volume::{SnapshotReader, unblock};
+use tidewater_version::Version;
+use tidewater_volume::{LentSalvage, SnapshotReader, unblock};
 use tokio_util::sync::CancellationToken;
 
 use super::CopyTask;
@@ -12,7 +13,7 @@ use super::standby::is_current;
 use crate::copy::command::Refused;
 use crate::copy::error::CopyError;
 use crate::copy::inbound::{ArrivedCutover, Receiver};
-use crate::export::snapshot::SnapshotWithMarks;
+use crate::export::snapshot::SalvagedSnapshot;
 use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{OwnerHistory, PeerResponse, send_response};
 use crate::peer::socket_route::overhead;
@@ -130,9 +131,11 @@ impl CopyTask {
         let record = self.copy.record_cache.record();
         let owner = record.as_ref().map_or(context.name(), |it| &it.owner.host);
         let pacer = Pacer::new(context, owner, overhead(&connection));
+        let may_give_up = context.has_version(Version::LOST_BLOCKS);
+        let salvage = LentSalvage::new(Arc::clone(&self.copy.volume), snapshot, may_give_up);
         let serve = async move |mut connection, stop: CancellationToken, _in_use| {
             send_response(&mut connection, &offer).await?;
-            let device = PacedReads::new(SnapshotWithMarks(snapshot), pacer);
+            let device = PacedReads::new(SalvagedSnapshot(salvage.into()), pacer);
             let served = tidewater_nbd::transmit(connection, &device, revoked);
             stop.run_until_cancelled(served).await.unwrap_or(Ok(()))
         };

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use tidewater_ownership::{Position, Sequence, Validity};
 
 use super::{Points, Replica, StagingArea};
+use crate::error::VolumeError;
 use crate::replica::log::StandbyLog;
 use crate::replica::snapshot::SnapshotReader;
 use crate::replica::tail::{Seal, TAIL_FILE, Tail};
@@ -57,6 +58,7 @@ impl Replica {
         mut durably: bool,
     ) -> io::Result<()> {
         self.wait_for_folding()?;
+        let mut is_spill_damaged = false;
         let has_sealed_spill = self.run_step(|inner| {
             let newest = self.point();
             let end = point.position.sequence.max(through.unwrap_or_default());
@@ -76,7 +78,13 @@ impl Replica {
             match &mut inner.area {
                 StagingArea::Spill(spill) => {
                     self.expect_room_to_apply(spill)?;
-                    self.store_point(point, spill.sync(true)?)?;
+                    let staging = spill.sync(true)?;
+                    // Once it is sealed, the last point can no longer be had back.
+                    is_spill_damaged = spill.is_damaged(self.directory.limits().fold_bytes);
+                    if is_spill_damaged {
+                        return Ok(false);
+                    }
+                    self.store_point(point, staging)?;
                     // Whoever comes next must first apply the spill to the image.
                     inner.area = StagingArea::Unknown;
                     return Ok(true);
@@ -104,6 +112,11 @@ impl Replica {
             }
             Ok(false)
         })?;
+        if is_spill_damaged {
+            tracing::error!("a standby's catch-up fails its checksums, and starts over");
+            self.drop_catch_up()?;
+            return Err(VolumeError::StagingDropped.into());
+        }
         if has_sealed_spill {
             self.reset_to_last_point()?;
         }

@@ -47,7 +47,7 @@ impl Replica {
         self.drop_catch_up().and(result)
     }
 
-    fn drop_catch_up(&self) -> io::Result<()> {
+    pub(super) fn drop_catch_up(&self) -> io::Result<()> {
         self.forget_checkpoint()?;
         self.run_step(|inner| match &mut inner.area {
             StagingArea::Log(log) => {
