@@ -1,6 +1,6 @@
 """A disk's owner dies. Its standby's drive cannot read a block of the log for 35 s, and then works again. The standby must still have its
 recovery point. With `back` the block stays bad and the owner returns, so the standby must start over by itself. With `removed` it stays bad
-too, and an operator removes the standby, whose image must then be recoverable."""
+too, and an operator removes the standby, whose image must then be recoverable. With `restarted` the standby's agent restarts as the errors begin."""
 
 import os
 import signal
@@ -57,6 +57,9 @@ assert is_unfolded, "the log has been folded"
 block, log = places()[0]
 spoil(log, (block + 1) * 4096)
 make_unreadable(drive, log, block * 4096)
+if "restarted" in sys.argv:
+    kill("birch")
+    agent("birch")
 end = time.time() + 35
 while time.time() < end:
     run("disk recover db --as failed")

@@ -19,13 +19,16 @@ pub(super) fn keep_on(drive: &Drive, host: &Arc<Host>) {
 
 impl PointKeeper for LastPoints {
     /// A point may go once the owner has called, and so can send another, or once its copy is no standby any more.
+    ///
+    /// A copy that is being opened cannot wait for that, because its owner's roll call may be waiting for it.
     fn may_give_up(&self, copy: CopyId, since: Instant) -> bool {
         self.0.upgrade().is_some_and(|host| {
-            host.records().any(|(disk, record)| {
-                record.role(copy).is_some_and(|role| {
-                    role != Role::Standby || *disk.owner_called_at.lock() > Some(since)
+            host.copy(copy).is_none()
+                || host.records().any(|(disk, record)| {
+                    record.role(copy).is_some_and(|role| {
+                        role != Role::Standby || *disk.owner_called_at.lock() > Some(since)
+                    })
                 })
-            })
         })
     }
 }
