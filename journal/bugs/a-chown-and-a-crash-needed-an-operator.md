@@ -14,3 +14,5 @@ The test is `an_open_copy_accepts_new_permissions_but_no_restore`.
 ## Cost
 
 An open copy keeps a block past the end of its `doubt` file, and stores its fingerprint again after a `chown`.
+
+P79 excuses the five seconds before a cut only if the sync standby reboots too. In one run each, a disk served again by itself after such a `chown` with no standby, with an asynchronous one, and with a sync one that stayed up.

@@ -191,7 +191,8 @@ fn standby_obstacle(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation) -
         && record.moving.as_ref().is_none_or(|job| job.to != *at)
         && !standbys::awaits_successor(cluster, record)
         && (!standbys::lacks_common_point(cluster, record, at)
-            || standbys::is_unit_apart(cluster, record));
+            || standbys::is_unit_apart(cluster, record)
+            || standbys::mending::cannot_gather(cluster, record));
     let is_released = record.has_excused_standby() && !is_awaited(cluster, record, at);
     match may_stay {
         true if disks::owner_flaw(cluster, record).is_some() => Some(Obstacle::LastSoundCopy),

@@ -120,6 +120,17 @@ fn is_scattered(cluster: &Cluster, record: &DiskRecord) -> bool {
         && members().all(|member| member.foreground_move().is_none())
 }
 
+/// Whether the standbys of the VM of `record` are on several hosts, and no host can take them. They get no common
+/// point by waiting, and the hosts that they are on can take them only once they are back in use.
+pub(crate) fn cannot_gather(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let unprotected = &cluster.fleet.unprotected;
+    let has_no_host = |id| unprotected.get(id).is_some_and(|it| it.obstacle.is_some());
+    // An excuse begins an epoch, with which the search for a host starts anew. That must not take the excuse back.
+    is_scattered(cluster, record)
+        && (record.has_excused_standby()
+            || standbys::unit(cluster, record).any(|member| has_no_host(&member.id)))
+}
+
 /// Divides the disks that have been unprotected for `--replace-standby-after` into groups, and returns those whose
 /// owners' hosts may start to seed.
 pub(crate) fn due(cluster: &Cluster) -> Vec<Group> {
