@@ -163,7 +163,7 @@ So they now change two sectors so that the block keeps its checksum, and no asse
   which may be the whole disk. A region has 16 MiB, or a 256th of the disk. A kill counts as a power cut here, although shared memory could make it exact.
 - **Damage from before the checksums were last computed.** That happens after the upgrade, an import, a change of drive, a restore or a `chown` of the files, and any damage to `sums.log`.
 - **Damage to an image that is still in place,** which has no checksums.
-- **Damage on the way.** Each copy computes its own checksums as it writes its image. The logs have theirs, but the stream, the spill and the old blocks of snapshots and pins have none.
+- **Damage on the way.** Each copy computes its own checksums as it writes its image. The logs have theirs, but the stream, the spill and the old blocks of snapshots and pins have none. A spill now has them [in memory](bugs/standby-takes-a-flipped-bit-from-its-spill.md).
 
 ## What remains
 

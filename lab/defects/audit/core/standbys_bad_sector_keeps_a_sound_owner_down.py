@@ -9,7 +9,7 @@ tw('disk create db --size 8M --host ash'); put('db', random.randbytes(8 * MIB))
 tw('standby add db --to birch' + ' --sync' * ('sync' in sys.argv)); await_('the standby', lambda: show('db')['standby']['state'] == 'current')
 copy = Path(path('db', 'birch'))
 def places(): return [(str(it), at // 4096 * 4096) for it in copy.parent.glob('standby.[01]') if (at := it.read_bytes().find(data[-65536:][:4096])) >= 0]
-for _ in range(20):
+for _ in range(300):
     birch.p.send_signal(signal.SIGCONT); data = random.randbytes(MIB // 4); put('db', data); assert until(places, 20, 0.005)
     birch.p.send_signal(signal.SIGSTOP)
     if is_only_in_log := data[-4096:] not in copy.read_bytes(): break
