@@ -229,6 +229,8 @@ pub async fn run(
         refusal = reporting => Err(Error::Refused(refusal)),
     };
     drop(services);
+    // Writes that a killed agent has acknowledged may be only in shared memory, until their copy has been opened.
+    drive_watch::await_opened(&opening).await;
     let stopping = host
         .copies()
         .into_iter()

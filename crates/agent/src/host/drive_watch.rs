@@ -73,9 +73,7 @@ pub(crate) async fn await_opened(disks: &[Arc<Disk>]) {
     let mut opening = FuturesUnordered::from_iter(disks.iter().map(|disk| disk.opened.cancelled()));
     while !opening.is_empty() {
         if timeout(HUNG_AFTER, opening.next()).await.is_err() {
-            tracing::warn!(
-                "some copies are still being opened; the other disks start without them"
-            );
+            tracing::warn!("some copies are still being opened; the agent goes on without them");
             return;
         }
     }
