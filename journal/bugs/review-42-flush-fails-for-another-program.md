@@ -43,3 +43,6 @@ so that no step of the runbook waits for it. `upgrade finish` is refused meanwhi
 
 The cost is that an upgrade on such a drive needs one more step. The test rigs share their machine's drive, so they set `TIDEWATER_ACCEPT_SHARED_DRIVE`, which earlier releases ignore. Exempting `--insecure` would have needed fewer changes,
 but a cluster without TLS loses writes just the same. A file system that names no block device, such as Btrfs, is not judged.
+
+Independent testing found two gaps. A new leader took a silent host for one without a shared drive, so `upgrade finish` now needs a report from each host, or `--skip-down-hosts` (`upgrade_is_finished_beside_a_silent_hosts_shared_drive.py`).
+And the search for neighbours ends at a bind mount, which `bind_mount_hides_a_shared_drive.py` shows. That is open, and no fix has been tried. It needs the mount table, to find the rest of the file system.

@@ -132,3 +132,17 @@ pub(crate) fn expect_none(cluster: &Cluster, members: &[Inspection]) -> ApiResul
         _ => Ok(()),
     }
 }
+
+/// Refuses to finish an upgrade while a host has not told this leader of its drives.
+pub(crate) fn expect_all_heard(cluster: &Cluster) -> ApiResult<()> {
+    let mut hosts = cluster.catalog.hosts.keys();
+    match hosts.find(|host| cluster.host_status(host).is_none()) {
+        Some(host) if cluster.catalog.cluster_version() < Version::CURRENT => {
+            Err(ApiError::conflict(format!(
+                "{host} has not reported, so it is not known whether other programs share its drives. Bring it back, or \
+             give --skip-down-hosts to go ahead without it"
+            )))
+        }
+        _ => Ok(()),
+    }
+}

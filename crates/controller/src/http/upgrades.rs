@@ -97,6 +97,9 @@ async fn finish_upgrade(
     let decision = |cluster: &Cluster| {
         let upgrade = upgrades::upgrade(cluster, &controllers);
         let update = upgrades::finish_upgrade(cluster, &upgrade, request)?;
+        if !request.skip_down_hosts {
+            exposure::expect_all_heard(cluster)?;
+        }
         exposure::expect_none(cluster, &members).map(|()| (update, ()))
     };
     controller.decide(&caller, decision).await?;

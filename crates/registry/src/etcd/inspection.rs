@@ -5,7 +5,10 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rustls::{AlertDescription, ClientConfig};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::{TcpStream, lookup_host},
+    time::timeout,
+};
 
 use super::{member::Member, members::Members, messages::MemberList};
 use crate::registry::Inspection;
@@ -15,12 +18,15 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// etcd counts a snapshot in this metric when it has stored it, before Raft hears of it.
 const SNAPSHOTS_METRIC: &str = "etcd_snap_db_save_total_duration_seconds_count ";
 
+/// A connection to a member, and that member's URLs for its peers, which can change without a restart.
+type Subject = (u64, Vec<String>);
+
 /// What is known of one member. Each finding has the number of the connection that it was made on, because it holds
 /// only for one process of etcd.
 #[derive(Debug, Default)]
 pub(super) struct Findings {
     /// etcd logs every handshake that fails, so each process is asked only once.
-    open_ports: Mutex<(Option<u64>, Vec<SocketAddr>)>,
+    open_ports: Mutex<(Option<Subject>, Vec<SocketAddr>)>,
     /// The count of snapshots, by the connection and the term.
     snapshots: tokio::sync::Mutex<Option<((u64, u64), u64)>>,
 }
@@ -51,23 +57,25 @@ async fn try_ports(member: &Member, stranger: &ClientConfig) -> Option<()> {
         .ok()?
         .ok()?;
     let connection = member.connection();
-    if member.findings.open_ports.lock().0 == Some(connection) {
-        return Some(());
-    }
     let own = list
         .members
         .iter()
         .find(|it| it.id == list.header.member_id)?;
+    let subject = Some((connection, own.peer_urls.clone()));
+    if member.findings.open_ports.lock().0 == subject {
+        return Some(());
+    }
     let mut ports = vec![(member.address, Some(stranger))];
-    ports.extend(own.peer_urls.iter().filter_map(|url| {
-        let (scheme, address) = url.split_once("://")?;
-        let address: SocketAddr = address.parse().ok()?;
-        match scheme {
-            "https" => Some((address, Some(stranger))),
+    for url in &own.peer_urls {
+        if let Some(address) = url.strip_prefix("https://") {
+            ports.extend(address.parse().ok().map(|it| (it, Some(stranger))));
+        } else if let Some(address) = url.strip_prefix("http://") {
+            let found = timeout(ANSWER_TIMEOUT, lookup_host(address)).await;
             // A member that is alone has a plain port on loopback by default, which no other machine can reach.
-            _ => (!address.ip().is_loopback()).then_some((address, None)),
+            let found = (found.into_iter().flatten().flatten()).filter(|it| !it.ip().is_loopback());
+            ports.extend(found.map(|it| (it, None)));
         }
-    }));
+    }
     let (mut open, mut is_sure) = (Vec::new(), true);
     for (port, tls) in ports {
         let admits = async {
@@ -83,7 +91,7 @@ async fn try_ports(member: &Member, stranger: &ClientConfig) -> Option<()> {
             _ => {}
         }
     }
-    is_sure.then(|| *member.findings.open_ports.lock() = (Some(connection), open))
+    is_sure.then(|| *member.findings.open_ports.lock() = (subject, open))
 }
 
 /// Whether the server has admitted a stranger, if its answer shows that.

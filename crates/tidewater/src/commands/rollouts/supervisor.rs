@@ -9,9 +9,11 @@ use std::os::unix::fs::MetadataExt;
 use anyhow::Result;
 use clap::Args;
 use rustix::io::Errno;
-use rustix::process::{Pid, setsid, test_kill_process_group};
+use rustix::process::{Pid, getppid, setsid, test_kill_process_group};
 use tidewater_api::agent::this_boot;
-use tidewater_api::{Client, ClientError, FinishHost, ProblemKind, TakeHost};
+use tidewater_api::{
+    Client, ClientError, FinishHost, ProblemKind, Rollout, RolloutHostState, RolloutState, TakeHost,
+};
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
@@ -37,13 +39,8 @@ impl Supervise {
             worker: worker.clone(),
             from: self.from.clone(),
         };
-        let rollout = match client.take_host(id, host, &request).await {
-            // Another worker was first, or the host may not go down any more.
-            Err(ClientError::Refused {
-                kind: ProblemKind::Conflict,
-                ..
-            }) => return Ok(()),
-            taken => taken?,
+        let Some(rollout) = take(client, &self.turn, &request).await? else {
+            return Ok(());
         };
         let mut shell = Command::new("sh");
         shell.arg("-c").arg(&self.exec);
@@ -65,6 +62,37 @@ impl Supervise {
                 answer => return Ok(answer.map(drop)?),
             }
         }
+    }
+}
+
+/// Takes the host, unless another worker was first or it may not go down any more.
+///
+/// An answer may be lost after the host was given to this process, whose end would then fail it. So this keeps asking
+/// while that may be so, and while the worker that started it lives.
+async fn take(client: &Client, turn: &Turn, request: &TakeHost) -> Result<Option<Rollout>> {
+    let (Turn { id, host }, parent) = (turn, getppid());
+    let is_held = |rollout: Rollout| {
+        matches!(rollout.state, RolloutState::Running | RolloutState::Paused)
+            && rollout.hosts.iter().any(|it| {
+                it.state == RolloutHostState::Down && it.worker.as_ref() == Some(&request.worker)
+            })
+    };
+    loop {
+        let may_be_held = match client.take_host(id, host, request).await {
+            Err(ClientError::Refused {
+                kind: ProblemKind::Conflict,
+                ..
+            }) => match client.rollout(id).await {
+                Err(ClientError::Unknown(_)) => true,
+                shown => is_held(shown?),
+            },
+            Err(ClientError::Unknown(_)) => true,
+            taken => return Ok(Some(taken?)),
+        };
+        if !may_be_held || getppid() != parent {
+            return Ok(None);
+        }
+        sleep(RETRY_DELAY).await;
     }
 }
 
