@@ -15,4 +15,4 @@ checksum. And no block is unproven, so even an older image that a wrong clock ha
 **Cost.** `sums.log` is read twice when a sample is wrong.
 
 **What remains.** A crash leaves the blocks that the guest was writing unproven, and the image's time later than the log's. An older image that was copied over the same file then looks just like damage, and its unproven blocks would be
-served as they are. So that copy is still quarantined. Its checksums could be kept, but `disk recover` from a real rollback would then fail at every old block. That was not tried. The story's argument `busy` is expected to fail.
+served as they are. So that copy is still quarantined. Its checksums could be kept, but `disk recover` from a real rollback would then fail at every old block. The files hold nothing that tells the two apart, so one of those recoveries must suffer. That was not tried. The story's argument `busy` is expected to fail.

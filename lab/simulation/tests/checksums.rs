@@ -496,6 +496,36 @@ fn no_repair_undoes_a_flushed_write_to_a_part_of_the_block() {
 }
 
 #[test]
+fn a_failed_sync_costs_only_the_checksums_of_what_was_written() {
+    seeds(0..300, || {
+        let mut host = Host::filled();
+        let damaged = PLACES[1] - 1;
+        host.overwrite(damaged);
+        host.sums().keep_up().unwrap();
+        for is_last in [false, true] {
+            for _ in 0..fastrand::u8(..4) {
+                let write = noise(host.bytes(PLACES[1] + fastrand::u64(..PLACE_BLOCKS)));
+                host.volume.write_blocking(&write).unwrap();
+            }
+            host.volume.apply_staged().unwrap();
+            if is_last {
+                host.volume.write_blocking(&noise(host.bytes(0))).unwrap();
+                host.volume.apply_staged().unwrap();
+                host.disk.fail_syncs();
+            }
+            assert_eq!(host.sums().keep_up().is_err(), is_last);
+        }
+        host.disk.heal();
+        host.volume.close().ok();
+        host.crash();
+        host.blocks()
+            .for_each(|block| drop(host.read(block).unwrap()));
+        host.flip(damaged);
+        assert!(host.read(damaged).is_err());
+    });
+}
+
+#[test]
 fn the_error_of_a_damaged_block_names_its_checksum() {
     let host = Host::filled();
     host.flip(0);

@@ -139,12 +139,13 @@ async fn fetch_from(
             && is_newest_point
             && !copy.volume.differences().get().contains(&other.copy)
             && applies_staged(&copy.volume).await;
-        for (&block, data) in wanted.iter().zip(found) {
+        for (&block, mut data) in wanted.iter().zip(found) {
             let repair = move |sums: &Checksums| {
-                Ok(
-                    (is_current && sums.accept_current(block, &data, may_replace)?)
-                        || sums.repair(block, data.into())?,
-                )
+                if is_current && sums.accept_current(block, &data, may_replace)? {
+                    return Ok(true);
+                }
+                sums.add_overwritten(block, &mut data)?;
+                sums.repair(block, data.into())
             };
             if run(sums, repair).await? {
                 let offset = block * BLOCK_BYTES;

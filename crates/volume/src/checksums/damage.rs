@@ -30,6 +30,15 @@ impl BlockDamage {
         sums_of([data]) == [self.right] && !self.would_undo_write(data, present)
     }
 
+    /// Copies the sectors that have been overwritten from `present` to `data`.
+    pub(super) fn copy_overwritten(self, present: &[u8], data: &mut [u8]) {
+        for (at, (byte, written)) in data.iter_mut().zip(present).enumerate() {
+            if self.overwritten >> (at / in_memory(SECTOR_BYTES)) & 1 == 1 {
+                *byte = *written;
+            }
+        }
+    }
+
     /// Whether `data` differs from `present` in a sector that has been overwritten.
     pub(super) fn would_undo_write(self, data: &[u8], present: &[u8]) -> bool {
         let sectors = |block| <[u8]>::chunks(block, in_memory(SECTOR_BYTES));

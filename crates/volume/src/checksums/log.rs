@@ -135,6 +135,19 @@ impl Log {
         Ok(())
     }
 
+    /// Closes the log, after one try at adding `entries`. It must be true without any last ones of them.
+    pub(super) fn offer(
+        &mut self,
+        directory: &dyn Directory,
+        entries: impl Iterator<Item = SumsEntry>,
+    ) {
+        if let Self::Open { mut writer, .. } = std::mem::replace(self, Self::Closed)
+            && let Err(error) = write(directory, &mut writer, entries)
+        {
+            tracing::debug!(%error, "cannot store which blocks have kept their checksums");
+        }
+    }
+
     /// Whether [`Log::replace`] is due.
     pub(super) fn wants_snapshot(&self, slack_bytes: u64) -> bool {
         match self {

@@ -33,6 +33,20 @@ pub(super) enum SumsChange {
     Scattered(Vec<(u64, u32)>),
 }
 
+impl SumsChange {
+    /// Returns the blocks whose checksums this changes.
+    pub(super) fn blocks(&self) -> Vec<BlockRange> {
+        match self {
+            Self::Written { first, sums } => {
+                vec![BlockRange::new(*first, first + sums.len() as u64)]
+            }
+            Self::Zeroed(blocks) | Self::Unproven(blocks) => vec![*blocks],
+            Self::Merged { .. } => Vec::new(),
+            Self::Scattered(sums) => Vec::from_iter(sums.iter().map(|it| BlockRange::single(it.0))),
+        }
+    }
+}
+
 /// A block has no checksum if it is unproven. Otherwise it has its pending one, or else the table's.
 #[derive(Debug, Default)]
 pub(super) struct Sums {

@@ -97,10 +97,25 @@ impl Checksums {
             return Ok(());
         }
         self.state.lock().regions = Default::default();
-        let stored = self.settle(false).and_then(|()| self.compact());
+        let settled = self
+            .settle(false)
+            .inspect_err(|_| self.close_unwritten_blocks());
+        let stored = settled.and_then(|()| self.compact());
         *self.log.lock() = Log::Closed;
         self.state.lock().open = Default::default();
         stored
+    }
+
+    /// Follows a settling that has failed. Only the blocks that have changed since the last one become unproven,
+    /// and not their whole regions. If the log does not take that, it is as after a crash.
+    fn close_unwritten_blocks(&self) {
+        let _settling = self.settling.lock();
+        let (mut log, state) = (self.log.lock(), self.state.lock());
+        let changed = BlockSet::from_iter(state.unlogged.iter().flat_map(SumsChange::blocks));
+        let settled = SumsEntry::Settled(self.settlement(&state));
+        drop(state);
+        let entries = entries_of(changed.iter().map(SumsChange::Unproven)).chain([settled]);
+        log.offer(&*self.directory, entries);
     }
 
     fn lock_upkeep(&self) -> io::Result<MutexGuard<'_, Upkeep>> {
@@ -141,8 +156,12 @@ impl Checksums {
         state.confirming.extend(&damaged);
         drop((state, was_open));
 
-        // After an error the changes are not needed again. The image then never syncs, or the log is replaced.
-        self.image()?.sync_regardless()?;
+        if let Err(error) = self.image().and_then(|image| image.sync_regardless()) {
+            // The image never syncs again, so only a close needs them.
+            self.state.lock().unlogged.splice(..0, changes);
+            return Err(error);
+        }
+        // After an error from here on, the changes are not needed again, because the log is replaced.
         let mut log = self.log.lock();
         let settlement = Settlement {
             damaged: damaged.clone(),
@@ -419,6 +438,17 @@ impl Checksums {
     /// Whether `block` is damaged, and some of its sectors have been written since. This never waits for I/O.
     pub fn is_partly_overwritten(&self, block: u64) -> bool {
         (self.state.lock().damaged.get(&block)).is_some_and(|damage| damage.overwritten != 0)
+    }
+
+    /// Lays the overwritten sectors of a damaged `block` over `data`, which is from a copy that may lack those writes.
+    pub fn add_overwritten(&self, block: u64, data: &mut [u8]) -> io::Result<()> {
+        let damage = self.state.lock().damaged.get(&block).copied();
+        if let Some(damage) = damage.filter(|it| it.overwritten != 0) {
+            let bytes = BlockRange::single(block).to_bytes(self.length.load(Ordering::Acquire));
+            let present = block_on(Arc::clone(&self.file).submit(Operation::Read(bytes)))?;
+            damage.copy_overwritten(&present, data);
+        }
+        Ok(())
     }
 
     /// Puts `data` in the place of a damaged `block`, if it is what the block should hold. Returns whether it was.
