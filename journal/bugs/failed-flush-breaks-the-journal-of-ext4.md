@@ -25,7 +25,7 @@ The fix is to have ext4 empty its journal before any further flush is confirmed.
 | Filling the journal with 3,000 small commits | It passed on 512 MiB. A large file system's journal is 64 times that one's, guests would wait meanwhile, and an agent cannot read the journal to see that it is done. |
 
 None of these was built into the agent. None would mend a dropped write of metadata to its own place either, which the kernel takes for done.
-What is left to try is a privileged helper that freezes and thaws, or taking a drive out of service after one failed flush until it has been mounted anew. The second would end the promise that a disk goes on after a failed sync.
+What is left to try is a privileged service that freezes and thaws, or taking a drive out of service after one failed flush until it has been mounted anew. The second would end the promise that a disk goes on after a failed sync.
 
 XFS lost nothing in 16 attempts, but it had mostly heard of the failure and shut down, so that shows little.
 

@@ -1,6 +1,6 @@
 # A failover that is called off makes an evacuation fail
 
-Date: 2027-01-06. Finding: review 794. Status: [fixed later](review-813-one-order-steers-anothers-move.md). Found by a tester of the fixes of review 630 to 634, in session 4.
+Date: 2027-01-06. Finding: review 794. Status: [fixed later](review-813-one-order-steers-anothers-move.md). Found by a tester of the fixes of review 630 to 634.
 
 ## How it showed
 
