@@ -4,6 +4,8 @@ Date: 2027-01-09. Status: a record. [docs/performance.md](../docs/performance.md
 
 The fixes since the last release added [a checksum for each block](checksums.md), and many waits and syncs. This is what they cost together. Nothing was tuned, and no cost was traced to one fix.
 
+There are two series. The documents quote [the second](#the-second-series), of bbaefb34. Everything before that section is of 0f31c232, which gave these results:
+
 - **A disk with no replica makes 0.69 of its former commits,** 0.65 of its small writes at depth 32, 0.54 of its large writes, and 0.80 to 0.85 of its reads.
 - **With an async standby, writes that are not flushed fall to 0.50 to 0.57, and reads to 0.63.** Commits keep 0.91.
 - With a sync standby, commits keep 0.94, and the other patterns 0.82 to 0.90.
@@ -99,6 +101,69 @@ The guest of `life-commits` keeps a larger share than it did, but of a lower rat
 
 Afterwards the hosts were 55 to 84% full with the old release, and 54 to 82% with the new one.
 
+## The second series
+
+Here "new" is bbaefb34, in which a flush on a disk with a replica makes a second durable write, and the saved blocks of snapshots have checksums. "Old" is 805ffc35, measured again.
+The method is the same, on another fresh machine of the same kind, with `TIDEWATER_ACCEPT_SHARED_DRIVE=true` exported. Every command exited 0, and no run is left out.
+
+- **Commits keep 0.63 of the old rate with an async standby, and 0.79 with a sync one.** In the first series they kept 0.91 and 0.94. With no replica they keep 0.75.
+- An evacuation takes 1.42 times as long under a guest that commits, and 1.28 times for a busy host. A rollout takes 1.13 times as long.
+
+**The hypervisor withheld 15 s of processor time from the old release's second `serving`,** and at most 5 s from any other command. That lowers the old medians, most of all with no replica.
+So the better ratios there are no gain: the new rates with no replica are about those of the first series. The bare drive was slow at writing in the new commit's second round, which raises that round's shares of it.
+
+These are requests a second:
+
+| pattern | replica | old, by round | new, by round | old | new | new over old |
+| --- | --- | --- | --- | --- | --- | --- |
+| `write_flushed` | none | 6,859; 692; 5,975 | 4,425; 4,492; 4,627 | 5,975 (692 to 6,859) | 4,492 (4,425 to 4,627) | 0.75 |
+| | async | 3,416; 3,807; 5,129 | 2,305; 2,384; 2,620 | 3,807 (3,416 to 5,129) | 2,384 (2,305 to 2,620) | 0.63 |
+| | sync | 2,870; 2,240; 2,549 | 1,891; 2,099; 2,006 | 2,549 (2,240 to 2,870) | 2,006 (1,891 to 2,099) | 0.79 |
+| | the bare drive | 8,692; 6,832; 8,228 | 8,712; 5,962; 7,968 | 8,228 (6,832 to 8,692) | 7,968 (5,962 to 8,712) | 0.97 |
+| `write_d32` | none | 72,454; 20,968; 107,153 | 58,988; 70,045; 59,496 | 72,454 (20,968 to 107,153) | 59,496 (58,988 to 70,045) | 0.82 |
+| | async | 76,062; 113,258; 122,525 | 61,736; 53,184; 64,348 | 113,258 (76,062 to 122,525) | 61,736 (53,184 to 64,348) | 0.55 |
+| | sync | 60,883; 27,153; 54,981 | 45,375; 37,707; 54,381 | 54,981 (27,153 to 60,883) | 45,375 (37,707 to 54,381) | 0.83 |
+| | the bare drive | 142,638; 121,929; 135,252 | 132,932; 81,013; 137,984 | 135,252 (121,929 to 142,638) | 132,932 (81,013 to 137,984) | 0.98 |
+| `sequential_1m` | none | 7,585; 2,131; 7,635 | 4,742; 4,875; 4,448 | 7,585 (2,131 to 7,635) | 4,742 (4,448 to 4,875) | 0.63 |
+| | async | 1,102; 1,292; 2,037 | 1,015; 851; 1,140 | 1,292 (1,102 to 2,037) | 1,015 (851 to 1,140) | 0.79 |
+| | sync | 1,315; 784; 1,289 | 908; 1,009; 1,154 | 1,289 (784 to 1,315) | 1,009 (908 to 1,154) | 0.78 |
+| | the bare drive | 7,388; 5,790; 7,721 | 6,804; 4,046; 7,388 | 7,388 (5,790 to 7,721) | 6,804 (4,046 to 7,388) | 0.92 |
+| `read_d1` | none | 12,724; 1,423; 16,770 | 12,666; 9,436; 13,150 | 12,724 (1,423 to 16,770) | 12,666 (9,436 to 13,150) | 1.00 |
+| | async | 11,375; 16,533; 14,963 | 13,661; 9,957; 12,525 | 14,963 (11,375 to 16,533) | 12,525 (9,957 to 13,661) | 0.84 |
+| | sync | 8,708; 6,695; 7,651 | 7,097; 7,081; 7,234 | 7,651 (6,695 to 8,708) | 7,097 (7,081 to 7,234) | 0.93 |
+| | the bare drive | 18,534; 18,470; 17,566 | 17,514; 16,149; 19,218 | 18,470 (17,566 to 18,534) | 17,514 (16,149 to 19,218) | 0.95 |
+| `read_d32` | none | 95,334; 39,224; 117,949 | 94,716; 80,460; 96,393 | 95,334 (39,224 to 117,949) | 94,716 (80,460 to 96,393) | 0.99 |
+| | async | 122,052; 89,015; 123,355 | 88,178; 71,477; 105,819 | 122,052 (89,015 to 123,355) | 88,178 (71,477 to 105,819) | 0.72 |
+| | sync | 71,354; 59,224; 93,639 | 78,148; 56,756; 80,950 | 71,354 (59,224 to 93,639) | 78,148 (56,756 to 80,950) | 1.10 |
+| | the bare drive | 159,644; 138,485; 155,172 | 152,892; 171,846; 166,154 | 155,172 (138,485 to 159,644) | 166,154 (152,892 to 171,846) | 1.07 |
+
+These are the evacuations and the rollout:
+
+| workload | figure | old, by round | new, by round | old | new | new over old |
+| --- | --- | --- | --- | --- | --- | --- |
+| `life-idle` | time over the wire limit | 1.083; 1.200; 1.073 | 1.094; 1.085; 1.084 | 1.083 (1.073 to 1.200) | 1.085 (1.084 to 1.094) | 1.00 |
+| | longest handoff, ms | 4.3; 6.6; 5.2 | 3.5; 4.1; 4.0 | 5.2 (4.3 to 6.6) | 4.0 (3.5 to 4.1) | 0.77 |
+| | CPU s/GiB | 2.05; 2.62; 1.95 | 2.55; 2.26; 2.37 | 2.05 (1.95 to 2.62) | 2.37 (2.26 to 2.55) | 1.15 |
+| `life-commits` | time over the wire limit | 1.105; 1.371; 1.117 | 1.604; 1.442; 1.585 | 1.117 (1.105 to 1.371) | 1.585 (1.442 to 1.604) | 1.42 |
+| | the guest before the move, MB/s | 44.0; 33.9; 47.9 | 36.9; 37.3; 37.9 | 44.0 (33.9 to 47.9) | 37.3 (36.9 to 37.9) | 0.85 |
+| | the worst guest's worst 2 s | 0.31; 0.32; 0.29 | 0.22; 0.23; 0.21 | 0.31 (0.29 to 0.32) | 0.22 (0.21 to 0.23) | 0.72 |
+| | longest stall, ms | 11.2; 14.7; 10.6 | 9.9; 8.6; 17.5 | 11.2 (10.6 to 14.7) | 9.9 (8.6 to 17.5) | 0.88 |
+| | longest handoff, ms | 4.6; 8.7; 5.5 | 5.2; 4.2; 12.8 | 5.5 (4.6 to 8.7) | 5.2 (4.2 to 12.8) | 0.96 |
+| | CPU s/GiB | 2.59; 2.96; 2.56 | 2.76; 2.55; 2.81 | 2.59 (2.56 to 2.96) | 2.76 (2.55 to 2.81) | 1.06 |
+| `life-host` | time over the wire limit | 1.383; 1.592; 1.297 | 1.777; 1.444; 1.831 | 1.383 (1.297 to 1.592) | 1.777 (1.444 to 1.831) | 1.28 |
+| | the worst guest's worst 2 s | 0.85; 0.75; 0.84 | 0.69; 0.91; 0.87 | 0.84 (0.75 to 0.85) | 0.87 (0.69 to 0.91) | 1.04 |
+| | longest stall, ms | 30.8; 34.0; 28.3 | 37.2; 21.0; 30.1 | 30.8 (28.3 to 34.0) | 30.1 (21.0 to 37.2) | 0.98 |
+| | longest handoff, ms | 23.8; 28.4; 20.8 | 25.6; 15.6; 20.2 | 23.8 (20.8 to 28.4) | 20.2 (15.6 to 25.6) | 0.85 |
+| | CPU s/GiB | 3.89; 4.20; 3.59 | 5.14; 4.37; 5.30 | 3.89 (3.59 to 4.20) | 5.14 (4.37 to 5.30) | 1.32 |
+| `fleet-mixed` | time, s | 48.8; 45.6; 47.1 | 56.0; 53.0; 52.8 | 47.1 (45.6 to 48.8) | 53.0 (52.8 to 56.0) | 1.13 |
+| | time over the best | 1.049; 0.980; 1.012 | 1.205; 1.140; 1.135 | 1.012 (0.980 to 1.049) | 1.140 (1.135 to 1.205) | 1.13 |
+| | bytes over the best | 0.914; 0.913; 0.910 | 0.991; 0.949; 0.938 | 0.913 (0.910 to 0.914) | 0.949 (0.938 to 0.991) | 1.04 |
+| | the dry run's error | 0.029; 0.039; 0.040 | 0.141; 0.117; 0.104 | 0.039 (0.029 to 0.040) | 0.117 (0.104 to 0.141) | 3.00 |
+| | handoffs a VM | 1.67; 1.60; 1.63 | 1.67; 1.59; 1.65 | 1.63 (1.60 to 1.67) | 1.65 (1.59 to 1.67) | 1.01 |
+| | a guest's longest wait, ms | 79; 132; 148 | 153; 66; 61 | 132 (79 to 148) | 66 (61 to 153) | 0.50 |
+
+After the rollout the hosts were 43 to 82% full with the old release, and 39 to 82% with the new one.
+
 ## Not measured
 
-The disks were small enough to have all their checksums in memory, and runs of 2 s hardly meet their upkeep. QEMU, the other workloads and fleets, slow flushes, several queues and PostgreSQL were not run again. Nor was any commit after 0f31c232.
+The disks were small enough to have all their checksums in memory, and runs of 2 s hardly meet their upkeep. QEMU, the other workloads and fleets, slow flushes, several queues and PostgreSQL were not run again. Nor was any commit after bbaefb34.
