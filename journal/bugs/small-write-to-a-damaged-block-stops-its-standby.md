@@ -10,4 +10,4 @@ Date: 2027-01-09. Found by: independent testing of the fixes to storage. Status:
 
 **Test.** `small_write_to_a_damaged_block_stops_its_standby.py` in lab/defects.
 
-**Cost.** None. If the missed write has replaced a damaged sector, no checksum is known, and the block stays an error until the guest has written all of it.
+**Cost.** None. If the missed write has replaced a damaged sector, no checksum is known, and the block stays an error until the guest has written all of it. The standby does not advance meanwhile. No fix for that has been tried, and the story's `same` is expected to fail.

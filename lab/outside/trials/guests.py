@@ -208,6 +208,10 @@ def guest_dies(disk):
     ledger.flush(successor); time.sleep(3)
     ledger.check(9, read_whole(successor), 'the disk of a dead guest'); successor.close(); end(disk)
 
+def writes_and_leaves(link):
+    if is_written := can_write(link): link.handle.shutdown()
+    return is_written
+
 def owner_loses_power(disk):
     guest, host, attachment = boot(disk, is_remote=True); state = show(disk)
     owner, standby = agents[state['owner']], agents[state['standby']['host']]
@@ -221,7 +225,7 @@ def owner_loses_power(disk):
         guest.end()
         judge(61, not eventually(lambda: can_write(Nbd(attachment['nbd_uri'], 2), 2), 1), 'an export writes although its guest was told of a loss')
     guest.end(); guest.ledger.excuse(); assert eventually(lambda: show(disk)['serving'])
-    if early.code == 0: judge(60, eventually(lambda: can_write(Nbd(early.value['nbd_uri'])), 5), f'`disk attach` exited 0 and printed {early.value["nbd_uri"]}, which does not work')
+    if early.code == 0: judge(60, eventually(lambda: writes_and_leaves(Nbd(early.value['nbd_uri'])), 5), f'`disk attach` exited 0 and printed {early.value["nbd_uri"]}, which does not work')
     rebooted = eventually(lambda: Vhost(tw(f'disk attach {disk} --host {host}')['socket']))
     guest.ledger.check(1, read_whole(rebooted), 'the disk after a power cut'); rebooted.close(); end(disk)
 

@@ -8,28 +8,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use tidewater_api::agent::ADDRESSES_MAX;
-use tidewater_volume::unblock;
-use tokio::sync::watch;
 
 /// The time between two searches, each of which reads the name of every process. It is a judgement.
-const INTERVAL: Duration = Duration::from_secs(30);
+pub(super) const INTERVAL: Duration = Duration::from_secs(30);
 
-/// Returns the machine's addresses, which are kept up to date until the receiver is dropped.
-pub(super) fn watch() -> watch::Receiver<Vec<IpAddr>> {
-    let (sender, receiver) = watch::channel(find());
-    tokio::spawn(async move {
-        while !sender.is_closed() {
-            tokio::time::sleep(INTERVAL).await;
-            let found = unblock(find).await;
-            if *sender.borrow() != found {
-                sender.send_replace(found);
-            }
-        }
-    });
-    receiver
-}
-
-fn find() -> Vec<IpAddr> {
+pub(super) fn find() -> Vec<IpAddr> {
     let all = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
     let reachable = all.filter(|it| !it.is_loopback() && !it.is_link_local());
     let addresses = of_containers()

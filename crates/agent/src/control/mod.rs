@@ -7,6 +7,7 @@ mod activity;
 mod addresses;
 mod host_task;
 mod lag_bounds;
+mod looks;
 pub(crate) mod orders;
 mod positions;
 mod processors;

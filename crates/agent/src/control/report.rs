@@ -17,6 +17,7 @@ use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, R
 use tidewater_version::Version;
 use tokio::time::{sleep, sleep_until};
 
+use super::{addresses, looks, taps};
 use crate::control::activity::ActivityMeter;
 use crate::control::lag_bounds::LagBounds;
 use crate::control::positions::Positions;
@@ -74,7 +75,8 @@ pub(crate) async fn keep_reporting(
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
     reporter.agent = Some(agent);
-    let mut addresses = super::addresses::watch();
+    let mut addresses = looks::watch(addresses::INTERVAL, addresses::find).await;
+    let runs_vms = looks::watch(taps::INTERVAL, taps::find).await;
     let mut positions = Positions::default();
     let mut activity = ActivityMeter::default();
     let mut is_failing = false;
@@ -110,7 +112,7 @@ pub(crate) async fn keep_reporting(
         }
         report.standing = *standing.borrow();
         report.is_shutting_down = is_shutting_down();
-        report.runs_vms = super::taps::has_vm("/sys/class/net".as_ref());
+        report.runs_vms = *runs_vms.borrow();
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {

@@ -2,12 +2,20 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
+/// The time between two looks. It is a judgement.
+pub(super) const INTERVAL: Duration = Duration::from_secs(1);
 /// `IFF_TAP` and `IFF_VNET_HDR`. Hypervisors set both, whereas a VPN sets at most one.
 const VM_TAP_FLAGS: u32 = 0x4002;
 
+/// Whether this machine runs a VM.
+pub(super) fn find() -> bool {
+    has_vm("/sys/class/net".as_ref())
+}
+
 /// Whether a hypervisor holds one of the `interfaces` open.
-pub(super) fn has_vm(interfaces: &Path) -> bool {
+fn has_vm(interfaces: &Path) -> bool {
     let mut entries = fs::read_dir(interfaces).into_iter().flatten().flatten();
     entries.any(|entry| is_vms(&entry.path()))
 }

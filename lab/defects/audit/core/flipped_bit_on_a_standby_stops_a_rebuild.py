@@ -7,6 +7,6 @@ from checksum_rig import *
 hosts('ash birch', 'birch'); ash, data = H['ash'], make('db'); owned = os.path.dirname(path('db', 'ash'))
 if not IS_CONTROL: rot('db', 'birch', MIB)
 ash.kill(); shutil.rmtree(owned); ash.boot(); time.sleep(3)
-is_served = until(lambda: show('db')['serving'], 90, 0.5) and get('db', 4096, 0) == data[:4096]
+is_served = until(lambda: show('db')['serving'], 40, 0.5) and get('db', 4096, 0) == data[:4096]
 if is_served: assert get('db', 4096, MIB) == (data[MIB:MIB + 4096] if IS_CONTROL else None) and get('db', 4096, MIB + 4096) == data[MIB + 4096:MIB + 8192]
-verdict(not is_served, f'the whole disk is still down after 90 s: {[it["message"] for it in tw("alerts") if it["kind"] == "copy_error"]}', 'the owner was rebuilt')
+verdict(not is_served, f'the whole disk is still down after 40 s: {[it["message"] for it in tw("alerts") if it["kind"] == "copy_error"]}', 'the owner was rebuilt')

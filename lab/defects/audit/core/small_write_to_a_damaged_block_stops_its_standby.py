@@ -1,12 +1,13 @@
 """The owner's drive flips a bit. The guest writes another sector of that block while the standby's agent restarts.
-The standby has all the other sectors, so it must catch up, and the block must be repaired. With `control` the standby stays up."""
+The standby has all the other sectors, so it must catch up, and the block must be repaired. With `control` the standby stays up.
+With `same` the guest writes the very sector that has the flipped bit."""
 import sys
 
 from checksum_rig import *
 
 hosts('ash birch', 'ash'); birch = H['birch']; tw('disk create db --size 8M --host ash'); data = bytearray(random.randbytes(8 * MIB)); put('db', bytes(data))
 tw('standby add db --to birch' + ' --sync' * ('sync' in sys.argv)); await_('the standby', lambda: show('db')['standby']['state'] == 'current')
-rot('db', 'ash', MIB + 2048)
+rot('db', 'ash', MIB + 2048 * ('same' not in sys.argv))
 if not IS_CONTROL: birch.kill()
 data[MIB:MIB + 512] = b'n' * 512; put('db', b'n' * 512, MIB)
 if not IS_CONTROL: time.sleep(1); birch.boot()

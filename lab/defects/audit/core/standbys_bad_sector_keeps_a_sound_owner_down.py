@@ -20,6 +20,6 @@ sh(f'sync {file}'); sector = birch.drive.place(file, at)
 controller.kill(); birch.power_off(); ash.power_off()
 if not IS_CONTROL: birch.drive['unreadable'] = sector
 controller.boot(); ash.boot(); birch.boot(); began = time.time()
-found = read_disk(ash, 'follow/db', 120)
+found = read_disk(ash, 'follow/db', 50)
 assert found is None or found[:len(data)] == data
 verdict(found is None, f'the sound owner waits for an operator, and the alerts are {alerts()}', f'the disk was served after {time.time() - began:.0f} s')
