@@ -53,6 +53,7 @@ def roles(_):
         if path.startswith('/v1/agents/'): return False  # These are made in the name of another host.
         if path in ('/healthz', '/v1/whoami', '/v1/registry/mark'): return True
         if path.startswith('/v1/bridge/'): return role == 'bridge'
+        if path == '/v1/cinder/report' and role == 'cinder': return True
         # `db` is no volume, so OpenStack's roles get no further with a path that names it.
         if (role, method, path) in (('cinder', 'get', '/v1/hosts'), ('cinder', 'get', '/v1/hosts/{host}'), ('cinder', 'post', '/v1/disks'), ('nova', 'post', '/v1/handovers')): return True
         return role == 'operator' or role == 'viewer' and method == 'get' and path != '/v1/registry/backup' or role == 'host' and path.endswith('/location')
