@@ -24,3 +24,8 @@ It also reads at most 128 pieces at a time.
 ## Cost
 
 After its first 16,384 pieces a snapshot saves scattered blocks with a write for each, so a guest's first write to a block is slower. That was not measured.
+
+## Open again
+
+On 2027-01-09 the story failed in three of five runs, on 0f31c232 and later, by 8 to 10 MiB for each GiB. With a template of 4.5 GiB the growth was 14 MiB over 3.4 GiB.
+The image's pending checksums are the suspect, and those have a bound, but that was not shown. No fix has been tried, and the story is expected to fail.

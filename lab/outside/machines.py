@@ -139,6 +139,25 @@ def migration(_):
         WEB.judge_files(89)
     WEB.boot_anew(89)
 
+def early_kill(_, is_killed=True):
+    "The source's libvirtd is killed as the destination's QEMU starts."
+    source = WEB.home(); target = other(source); time.sleep(2)
+    members = [int(pid) for path in glob.glob(f'{CGROUPS[source]}/boot*/payload/system.slice/libvirtd.service/cgroup.procs') for pid in open(path).read().split()]
+    daemon = next(pid for pid in members if open(f'/proc/{pid}/comm').read() == 'libvirtd\n')
+    log = f'/proc/{init_of(target)}/root/var/log/libvirt/qemu/web.log'
+    def starts(): return open(log).read().count('-incoming defer') if os.path.exists(log) else 0
+    before = starts(); order = threading.Thread(target=command, args=[f'vm move web --to {target} --wait', False, PATIENCE]); order.start()
+    while starts() == before and order.is_alive(): time.sleep(0.003)
+    if is_killed: os.kill(daemon, signal.SIGKILL); say('libvirtd is killed on', source)
+    order.join(); calm()
+    if not judge(89, eventually(WEB.is_settled, 10), lambda: f'web is on {WEB.hosts("")}: {must("vm show web")}'):
+        print(f'DEFECT: the move does not end, and on {target} web is', shell(target, 'virsh domstate web --reason'))
+        attempt(target, 'virsh destroy web'); await_('the move to end', WEB.is_settled)
+
+def no_early_kill(name):
+    "The control of `early_kill`."
+    early_kill(name, False)
+
 def new_mark(_, seconds=0):
     "A script changes the mark for autostart, and then moves the VM. Nothing fails."
     for has_autostart in True, False:
@@ -252,4 +271,4 @@ def clean():
     if kept := os.environ.get('KEEP_LOGS'): sp.run(['cp', '-rT', LOGS, kept])
     site.kill(); site.wait()
 
-play([migration, new_mark, old_mark, second_start, saved_memory, failover, stranger, adoption, refused_adoption], clean)
+play([early_kill, no_early_kill, migration, new_mark, old_mark, second_start, saved_memory, failover, stranger, adoption, refused_adoption], clean)

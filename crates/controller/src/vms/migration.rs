@@ -199,7 +199,15 @@ fn evidence(
         Some(status.map_or(Seen::Unknown, |_| cluster.domain_state(host, vm).into()))
     };
     let source = seen(&entry.host, Stage::Watching)?;
-    let destination = seen(&migration.to, Stage::Receiving)?;
+    let is_overdue = clock::age(migration.started_at) > ARRIVAL_TIMEOUT;
+    // A hypervisor whose tunnel has broken may wait for ever. It can no longer get the disks, so its state decides nothing.
+    let is_stranded = is_overdue
+        && source == Seen::Running
+        && matches!(migration.result, Some(Err(_)))
+        && migration.is_live()
+        && succession::disks(cluster, migration) == Disks::Lost;
+    let destination =
+        seen(&migration.to, Stage::Receiving).or(is_stranded.then_some(Seen::Unknown))?;
     // A restored registry may still have a definition on its way that has since come back, and has been given the disks.
     let is_undone = migration.is_offline
         && source != Seen::Absent
@@ -211,7 +219,7 @@ fn evidence(
         disks: (migration.is_live()).then(|| succession::disks(cluster, migration)),
         is_confirmed: migration.is_confirmed() && !is_undone,
         has_failed: matches!(migration.result, Some(Err(_))),
-        is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
+        is_overdue,
     })
 }
 

@@ -290,6 +290,11 @@ fn disk_waiting_leads_to_a_waiver_and_copy_kept_to_what_that_has_passed_over() -
             cluster,
             &advice(cluster, "disk_waiting", "host waive birch`")?[0],
         )?;
+        // Files that were copied in use are not served on nobody's word.
+        let commands = advice(cluster, "disk_waiting", "force-start")?;
+        ensure!(cluster.operate("disk show db")?["serving"] == false);
+        let forced = commands.iter().find(|it| it.contains("force-start"));
+        follow(cluster, forced.context("no forced start is advised")?)?;
         assert_eq!(wait_for("db", TIMEOUT, || mark(cluster, "db"))?, OLD);
         cluster.node("birch").start()?;
         let found = follow(cluster, &advice(cluster, "copy_kept", "--from birch")?[0])?;

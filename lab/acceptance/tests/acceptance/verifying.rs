@@ -215,6 +215,11 @@ fn a_difference_outlasts_a_restore_during_which_the_owner_is_down() -> Result<()
         cluster.replace_registry(Some(&backup))?;
         cluster.node("ash").start()?;
         await_alert(cluster, "copy_differs", "birch")?;
+        // The standby tells of the difference itself, so the alert may come before the owner can repair anything.
+        wait_until("the owner to serve", TIMEOUT, || {
+            Ok(cluster.operate("disk show db")?["serving"] == true)
+        })?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
 
         cluster.refusal("disk verify db --repair")?;
         cluster.cli().disk_verify("db")?;
