@@ -411,3 +411,29 @@ The parts were storm, libvirt, trials, strict, drills, with the seed 1 and the s
 - **Held,** with the number of tests: P1 (229817), P2 (112453), P3 (228983), P4 (65758), P5 (112516), P6 (112453), P7 (6), P8 (1), P9 (1), P10 (899), P11 (12065), P12 (46799), P13 (1120), P14 (11682), P15 (74), P16 (65662), P17 (65685), P18 (43), P19 (188), P20 (35), P21 (1), P22 (314), P23 (17), P24 (1), P25 (28), P26 (231737), P27 (231059), P28 (8), P29 (18), P30 (13), P31 (1), P32 (3), P33 (8261), P34 (3), P35 (2), P36 (558), P37 (70), P38 (7529), P39 (517), P40 (116), P41 (1), P42 (80), P43 (4), P44 (231059), P45 (13), P46 (8), P47 (11), P48 (9), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1490), P54 (39), P55 (3), P56 (115), P57 (3), P58 (94), P59 (15), P60 (4), P61 (947), P62 (398), P63 (37), P64 (20), P65 (24), P66 (3), P67 (8023), P68 (25), P69 (2), P70 (112), P71 (86), P72 (29), P73 (2), P74 (1), P75 (16), P76 (4), P77 (1), P78 (287), P79 (16), P80 (1), P81 (6), P82 (127), P83 (7715), P84 (539), P85 (430), P86 (1180), P87 (35), P88 (2), P89 (20), P90 (11), P91 (18), P92 (14), P93 (714), P94 (4), P95 (4), P96 (4), P97 (7), P98 (39), P99 (5), P100 (1), P101 (4), P102 (16), P103 (6), P104 (58), P105 (1), P106 (1), P107 (1), P108 (1), P109 (6), P110 (1), P111 (1), P112 (1), P113 (8), P114 (4), P115 (1), P116 (1), P117 (1), P118 (2), P119 (32), P120 (1), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (2377), P138 (6), P139 (3), P140 (2661), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (1), P153 (209), P154 (368), P155 (358), P156 (5), P157 (6), P158 (145), P159 (1), P160 (25), P161 (4), P162 (2), P163 (1), P164 (1), P165 (1), P166 (1), P167 (1), P168 (1), P169 (1062), P170 (2), P171 (1), P172 (3), P173 (1), P174 (2), P175 (10), P176 (3), P177 (1), P178 (361), P179 (4), P180 (8), P181 (1), P182 (5), P183 (5), P184 (1), P185 (1), P186 (1), P187 (2), P188 (2), P189 (16), P190 (5), P191 (3), P192 (1), P193 (2), P194 (2).
 
 The load was about 280. A hung drive stalled its guest for 0.83, 0.88 and 0.90 s, which does not undo the breach of P179 above. A run on an earlier build had been stopped after two minutes, with no breach.
+
+## 17bd8a10, on 2027-01-09 at 22:31
+
+This run followed the bug round's fixes, and was made by a model that had not written them. It used debug builds, at a load of 35 to 220 on 32 cores. Later commits, such as a71115a2, were not run.
+It had four storms, four runs of `strict`, all nine drills at the scale 2, all nine trials and both clusters of `libvirt`. A separate load, with a checker of its own, ran four times and added failed flushes, full drives and an upgrade from 805ffc35.
+
+There were 564 counted faults: 53 in the storms, 124 power cuts in `strict`, 158 in the drills and 229 in that load. The trials and `libvirt` do not count theirs.
+The drills recorded 203,096 acknowledged writes, 22,886 refused ones and 8,311 flushes, the load 168,181 requests, and the storms 998 commands. **No flushed write was lost, no read was wrong, and no disk had two writers.**
+
+| promises | result |
+| --- | --- |
+| P89, P29 | **Broken by the product, and new since 805ffc35.** If the source's libvirtd is killed just as the destination's QEMU starts, `vm move` does not end. The guest runs on at the source, and the destination keeps a paused domain. The check reported P89. P29 is added because that move is an evacuation. |
+| P179 | **Broken.** A standby's hung drive stalled its guest for 1.15 to 1.33 s, where the trial allows 1 s. Played alone at a load of 35 to 65, it was 0.82 to 0.88 s, and 0.84 to 0.92 s on 805ffc35. The likely cause is the load, but that was not shown. |
+| P93 | **Reported once in 728 tests.** The role `cinder` is meant to use `POST /v1/cinder/report`, but the trial and the table in security.md both lacked that. fa54c348 adds it, and the trial was not repeated. |
+| P54, P55 | Not checked. `standby_is_damaged` gives up unless it can read its damage back, which checksums probably prevent now. |
+| P195 to P207 | Not checked, because `openstack` was not run. |
+| the other 188 | Held, some in only one test. P1 had 433,447 tests, P5 233,633, P11 22,310, P16 146,155, P17 146,212, P36 1,305, P39 1,227 and P40 202. |
+
+The move first hung by chance in the story `migration`, for over five minutes, until that cluster ran out of time. Its other stories held in a second run. An aimed kill then hung 3 of 3 moves, and 0 of 3 on 805ffc35. No alert had come after 50 s.
+`virsh destroy` on the destination lets the move complete. By reading, `receive` in `crates/libvirt/src/tasks/migration.rs` waits without a limit for an incoming migration that libvirt never ends. The likely origin is the tunnel of 386e6882, which was not bisected.
+
+Three other failures were the check's own:
+
+- The trial `guests` stopped in `owner_loses_power`, twice. It dropped a connection on TCP and then booted on vhost-user, which now takes `disk attach --new`. With an orderly disconnection, as in fa54c348, the whole trial held.
+- The separate load saw one EIO, 14 ms into a power cut. Its rig does not wait for the agent to stop before it cuts the drive off.
+- The first tries of the drills did not start, because their executable was older than 75f36b27.
