@@ -186,3 +186,13 @@ Three of torture's excuses are unchanged, because each is as wide as the product
 | The story of saved memory no longer leaves by `vm move`. | As strict as it can be, because that move is now refused. |
 | `failed_flush_shows_old_blocks_elsewhere.py` | It adds a check of a flushed write. Its fault no longer meets the first write to a region. |
 | The stories of lost replies migrate without encryption. | They make the fault that they always made. None of them plays it with the tunnel, which is now the default. |
+
+### After the checksums
+
+| change | verdict |
+| --- | --- |
+| Ten stories of comparisons plant damage that keeps its checksum. | As strict. Five were played on 7da652d4, and still show their defects. |
+| `bad_sector_counts_as_many_different_blocks.py` accepts that the sector has been mended. | **Looser, and not restored.** If a comparison always mends it, no count of differing bytes is tested. |
+| The trial `upgrades` imports in place with 14f354d1. | **Looser, and not restored.** It no longer checks that a new feature is refused before `upgrade finish`, nor that a conversion ends. The acceptance tests check the second. |
+| The test of the advice to waive a host follows the advice to force a start too. | As strict for files that were copied in use, which now wait for an operator. It no longer shows that a waiver alone starts a disk. |
+| The trial `storage` still plants plain damage on a standby. | It returns early, so P54 and P55 are not judged from outside. |

@@ -12,7 +12,9 @@ The destination's domain stayed in its incoming migration, and the verdict waite
 
 ## Fix
 
-Once a failed migration is 30 s old, its source runs and its disks can no longer be handed over, the destination is not waited for. Its domain is removed as a leftover, and the move is tried again.
+A destination that is still receiving 15 s after the source's migration has ended says so. If that migration has failed, the source has its guest and the disks can no longer be handed over, the destination is not waited for. Its domain is removed as a leftover, and the move is tried again.
+The first version counted 30 s from the migration's start. A second reader saw that it would then also have removed a sound destination's own definition of the VM.
+By reading, the wait remains if the source's guest has ended too, or if the migration was made by hand. `virsh destroy` on the destination ends it.
 
 ## Test
 
@@ -20,4 +22,4 @@ Once a failed migration is 30 s old, its source runs and its disks can no longer
 
 ## Cost
 
-Such a move is held up for 30 s, and for as long as libvirt takes to end that hypervisor. On 805ffc35 it completed in 8 s.
+Such a move is held up for 15 s, and for as long as libvirt takes to end that hypervisor. On 805ffc35 it completed in 8 s.

@@ -20,4 +20,4 @@ Both looks run on another thread, and a report takes their latest result. Only t
 
 ## Cost
 
-A report's word on whether its host runs a VM can be a second older.
+A report's word on whether its host runs a VM can be a second older, or as much older as the kernel has held the look up.

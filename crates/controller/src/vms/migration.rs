@@ -6,7 +6,7 @@
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::libvirt::{
-    DomainState, MARKED, MIGRATED, RESUMED, RUNNING, SUSPENDED, UNMARKED,
+    DomainState, MARKED, MIGRATED, RESUMED, RUNNING, STILL_ARRIVING, SUSPENDED, UNMARKED,
 };
 use tidewater_ownership::{DiskRecord, HostName};
 
@@ -199,10 +199,13 @@ fn evidence(
         Some(status.map_or(Seen::Unknown, |_| cluster.domain_state(host, vm).into()))
     };
     let source = seen(&entry.host, Stage::Watching)?;
-    let is_overdue = clock::age(migration.started_at) > ARRIVAL_TIMEOUT;
     // A hypervisor whose tunnel has broken may wait for ever. It can no longer get the disks, so its state decides nothing.
-    let is_stranded = is_overdue
-        && source == Seen::Running
+    let receiving = migration.task(Stage::Receiving);
+    let is_stranded = cluster
+        .libvirt(&migration.to)
+        .and_then(|it| it.progress(receiving))
+        == Some(STILL_ARRIVING)
+        && matches!(source, Seen::Running | Seen::Paused)
         && matches!(migration.result, Some(Err(_)))
         && migration.is_live()
         && succession::disks(cluster, migration) == Disks::Lost;
@@ -219,7 +222,7 @@ fn evidence(
         disks: (migration.is_live()).then(|| succession::disks(cluster, migration)),
         is_confirmed: migration.is_confirmed() && !is_undone,
         has_failed: matches!(migration.result, Some(Err(_))),
-        is_overdue,
+        is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
     })
 }
 
