@@ -1,25 +1,26 @@
-# A VM's move waited for ever for a hypervisor whose tunnel had broken
+# A VM's move waits for ever for a hypervisor whose tunnel has broken
 
-Date: 2027-01-09. Found by: the last check of the promises. Status: fixed.
+Date: 2027-01-09. Found by: the last check of the promises. Status: open. It is a regression against 805ffc35.
 
 ## How it showed
 
-The source's libvirtd was killed just as the destination's QEMU started. The guest ran on at the source, and the move never ended. 805ffc35 does not do that.
+The source's libvirtd was killed just as the destination's QEMU started. The guest ran on at the source, and the move never ended. That happened in 3 of 3 aimed runs, and in none of 3 on 805ffc35.
 
 ## Cause
 
-The destination's domain stayed in its incoming migration, and the verdict waited for that to end. The likely reason is that migrations are now tunnelled, so QEMU sees no connection close.
+The destination's domain stays in its incoming migration, and the verdict waits for that to end. The likely reason is that migrations are now tunnelled, so QEMU sees no connection close.
+The tunnel stays, because without it a guest's memory travels in the clear.
 
-## Fix
+## What was tried
 
-A destination that is still receiving 15 s after the source's migration has ended says so. If that migration has failed, the source has its guest and the disks can no longer be handed over, the destination is not waited for. Its domain is removed as a leftover, and the move is tried again.
-The first version counted 30 s from the migration's start. A second reader saw that it would then also have removed a sound destination's own definition of the VM.
-By reading, the wait remains if the source's guest has ended too, or if the migration was made by hand. `virsh destroy` on the destination ends it.
+| attempt | result |
+| --- | --- |
+| Do without the destination's word once a failed migration is 30 s old, its source runs and its disks cannot be handed over. | The move completed after 65 s in one run, and was removing the domain after 52 s in another. A second reader saw that it would also remove a sound destination's own definition of the VM, after any long migration that fails. |
+| Have the destination say that it is still receiving after 15 s, and do without it only then. | The move had not ended after 98 s in one run, nor after 55 s in another. |
+
+Both were taken out again. libvirt holds the domain's lock, so each `virsh dumpxml` of it takes 30 s and fails, and the service asks for that before every task and survey.
+A fix has to destroy such a domain without reading it first. `virsh destroy` works at once.
 
 ## Test
 
-`early_kill` in `lab/outside/machines.py`.
-
-## Cost
-
-Such a move is held up for 15 s, and for as long as libvirt takes to end that hypervisor. On 805ffc35 it completed in 8 s.
+`lab/defects/audit/libvirt/move_waits_for_a_hypervisor_whose_tunnel_has_broken.py` is expected to fail.

@@ -146,7 +146,7 @@ def early_kill(_, is_killed=True):
     daemon = next(pid for pid in members if open(f'/proc/{pid}/comm').read() == 'libvirtd\n')
     log = f'/proc/{init_of(target)}/root/var/log/libvirt/qemu/web.log'
     def starts(): return open(log).read().count('-incoming defer') if os.path.exists(log) else 0
-    before = starts(); order = threading.Thread(target=command, args=[f'vm move web --to {target} --wait', False, PATIENCE]); order.start()
+    before = starts(); order = threading.Thread(target=command, args=[f'vm move web --to {target} --wait', False, 40]); order.start()
     while starts() == before and order.is_alive(): time.sleep(0.003)
     if is_killed: os.kill(daemon, signal.SIGKILL); say('libvirtd is killed on', source)
     order.join(); calm()

@@ -37,9 +37,6 @@ pub const SUSPENDED: &str = "the guest is paused";
 /// The output of a [`Task::Migrate`] that has resumed the guest at the destination.
 pub const RESUMED: &str = "resumed";
 
-/// The progress of a [`Task::Receive`] whose domain has long outlasted the end of the source's migration.
-pub const STILL_ARRIVING: &str = "the destination still waits for the guest";
-
 /// The progress of a [`Task::Adopt`] begins with this while its copy comes no closer to its end.
 pub const NOT_CATCHING_UP: &str = "the copy is not catching up";
 

@@ -6,7 +6,7 @@
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::libvirt::{
-    DomainState, MARKED, MIGRATED, RESUMED, RUNNING, STILL_ARRIVING, SUSPENDED, UNMARKED,
+    DomainState, MARKED, MIGRATED, RESUMED, RUNNING, SUSPENDED, UNMARKED,
 };
 use tidewater_ownership::{DiskRecord, HostName};
 
@@ -199,18 +199,7 @@ fn evidence(
         Some(status.map_or(Seen::Unknown, |_| cluster.domain_state(host, vm).into()))
     };
     let source = seen(&entry.host, Stage::Watching)?;
-    // A hypervisor whose tunnel has broken may wait for ever. It can no longer get the disks, so its state decides nothing.
-    let receiving = migration.task(Stage::Receiving);
-    let is_stranded = cluster
-        .libvirt(&migration.to)
-        .and_then(|it| it.progress(receiving))
-        == Some(STILL_ARRIVING)
-        && matches!(source, Seen::Running | Seen::Paused)
-        && matches!(migration.result, Some(Err(_)))
-        && migration.is_live()
-        && succession::disks(cluster, migration) == Disks::Lost;
-    let destination =
-        seen(&migration.to, Stage::Receiving).or(is_stranded.then_some(Seen::Unknown))?;
+    let destination = seen(&migration.to, Stage::Receiving)?;
     // A restored registry may still have a definition on its way that has since come back, and has been given the disks.
     let is_undone = migration.is_offline
         && source != Seen::Absent

@@ -13,8 +13,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidewater_api::libvirt::{
-    DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, STILL_ARRIVING, SUSPENDED,
-    Task, UNMARKED,
+    DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, RESUMED, RUNNING, SUSPENDED, Task, UNMARKED,
 };
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
@@ -43,8 +42,6 @@ const ASSUMED_RATE: u64 = 100_000_000;
 /// How long the destination's libvirt may take to list its domains. It answers nobody while a hook runs, so
 /// this outlasts the hook.
 const PEER_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long a destination may go on after its source's migration has ended, before that is reported. It is a judgement.
-const ARRIVAL_PATIENCE: Duration = Duration::from_secs(15);
 /// How often a migration that has sent nothing is told to abort before its connection is closed. It is a judgement.
 const ABORTS_MAX: u32 = 5;
 /// Where libvirt keeps definitions and marks for autostart. It syncs neither directory.
@@ -367,14 +364,7 @@ async fn is_busy(virsh: &Virsh, vm: &str, operation: &str) -> Outcome<bool> {
 /// Waits for the end of a migration to this host, and marks the domain for autostart if it has come. It does not wait
 /// for a migration onward, whose hook waits for the verdict on this one.
 pub(super) async fn receive(run: &Run, vm: &str, autostart: bool) -> Outcome<()> {
-    let mut ended = pin!(await_no_job(&run.virsh, vm, "Incoming migration"));
-    match timeout(ARRIVAL_PATIENCE, &mut ended).await {
-        Ok(outcome) => outcome?,
-        Err(_) => {
-            run.show_progress(STILL_ARRIVING.to_owned());
-            ended.await?;
-        }
-    }
+    await_no_job(&run.virsh, vm, "Incoming migration").await?;
     let virsh = &run.virsh;
     if virsh.state(vm).await? == Some(DomainState::Running) {
         stamps::end_hold(virsh, vm).await;
