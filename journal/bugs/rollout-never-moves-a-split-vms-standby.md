@@ -21,3 +21,8 @@ It is also shown them if a standby has to leave and no owner has. They then go t
 ## Cost
 
 All the standbys of such a VM are copied, and not only the one that must leave.
+
+## The other runs
+
+Of 134 random patching runs on 0f31c232, none lost a flushed write, and 11 did not end or settle. This was one, and another looks like the stall of parted standbys that has been fixed since.
+Four left a VM on two hosts by the load's own orders, with a true alert. Four named a reason, which in three was a lack of room. One, with seed 9077 in a nearly full fleet, kept a split VM's standby and gave no reason. Three small cases did not repeat that.
