@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures_util::future::join;
 use tidewater_device::{Buffer, SECTOR_BYTES};
+use tokio::sync::oneshot;
 
 use super::Checksums;
 use super::damage::sectors_in;
@@ -42,6 +43,16 @@ struct Mismatch;
 pub fn is_mismatch(error: &io::Error) -> bool {
     error.raw_os_error() == Some(libc::EILSEQ)
         || error.get_ref().is_some_and(|it| it.is::<Mismatch>())
+}
+
+/// Starts `work` on a thread of its own. A pool's threads might all be waiting for it.
+fn on_new_thread<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> io::Result<oneshot::Receiver<T>> {
+    let (done, outcome) = oneshot::channel();
+    let thread = std::thread::Builder::new().name("judge".into());
+    thread.spawn(move || drop(done.send(block_on(work))))?;
+    Ok(outcome)
 }
 
 impl Checksums {
@@ -197,12 +208,18 @@ impl Checksums {
             let blocks = BlockRange::covering(bytes.clone());
             let (mut data, found, right) = self.read_any_sectors(&bytes).await?;
             if found != right {
-                let judged = Box::pin(self.read_and_judge(bytes.clone()));
+                let judge = || Box::pin(Arc::clone(&self).read_and_judge(bytes.clone()));
+                let has_runtime = tokio::runtime::Handle::try_current().is_ok();
                 data = match is_blocking() {
-                    true => block_on(judged)?,
+                    // Blocking here would neglect the caller's other reads, which a write may be queued behind.
+                    true if has_runtime => match on_new_thread(judge()) {
+                        Ok(judged) => judged.await.map_err(io::Error::other)??,
+                        Err(_) => block_on(judge())?,
+                    },
                     // The simulation has no other thread, and polls every request itself.
-                    false if tokio::runtime::Handle::try_current().is_err() => judged.await?,
-                    false => on_blocking_thread(judged).await?,
+                    true => block_on(judge())?,
+                    false if !has_runtime => judge().await?,
+                    false => on_blocking_thread(judge()).await?,
                 };
             }
             let wanted = within(&bytes, blocks.start * BLOCK_BYTES);
