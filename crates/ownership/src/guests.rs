@@ -155,13 +155,6 @@ impl Guests {
         &mut self.0
     }
 
-    /// Allows for a client on TCP in each run that this list has not seen, as under an agent that keeps no list.
-    pub fn doubt_goodbyes(&mut self) {
-        for guest in self.0.iter_mut().filter(|it| it.process == Process::Remote) {
-            (guest.unclosed, guest.left_as_after) = (guest.unclosed.max(1), None);
-        }
-    }
-
     /// Forgets the guests that can never come back.
     pub fn forget(&mut self, has_gone: impl Fn(&Guest) -> bool) {
         self.0.retain(|guest| !has_gone(guest));

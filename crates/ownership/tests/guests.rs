@@ -215,18 +215,6 @@ fn a_hypervisor_whose_guest_has_begun_is_known_for_that_when_it_connects_again()
 }
 
 #[test]
-fn a_goodbye_lets_no_boot_in_if_an_older_agent_may_have_run_since() {
-    let mut host = Host::new(1);
-    host.visit(Process::Remote);
-    host.guests.doubt_goodbyes();
-    assert_eq!(
-        host.connect(QEMU),
-        Err(Refusal::Running(ash(), Process::Remote))
-    );
-    host.connect(Process::Remote).unwrap();
-}
-
-#[test]
 fn a_stop_is_outdated_once_its_guest_has_run_on_unless_that_ends_at_the_same_place() {
     let mut host = Host::new(1);
     let run = host.connect(QEMU).unwrap();

@@ -107,7 +107,6 @@ fn hold<T>(
         high_water_mark: Position::default(),
         is_move_forgotten: false,
         is_being_created: false,
-        may_overrule_standby: true,
         deletion: None,
         new_copy_id: &|| CopyId(LAST_ID.replace(LAST_ID.get() + 1)),
         now: 0,

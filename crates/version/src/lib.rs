@@ -16,10 +16,14 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// The newest format in which this build writes the files on a host. Only the state of a copy with checksums has it.
-pub const FILE_FORMAT: u32 = 6;
+/// The newest format of the files on a host. The previous release refuses it, so a file gets it only once the cluster's
+/// version is [`Version::CURRENT`], and only if that release would misread the file's copy.
+pub const FILE_FORMAT: u32 = 7;
 
-/// The format of all other files, so that a host can go back to the previous release until the upgrade is finished.
+/// The format that the state of a copy with checksums has at least.
+pub const FILE_FORMAT_CHECKSUMS: u32 = 6;
+
+/// The format in which every file is created.
 pub const FILE_FORMAT_USUAL: u32 = 5;
 
 /// The oldest format of those files that this build reads. Some files are written only once, and so
@@ -81,54 +85,10 @@ impl Version {
     const FIRST_UPGRADABLE: Self = Self(8);
 
     /// The oldest version that works with this build.
-    pub const FIRST: Self = Self(10);
-
-    /// The first version in which a move's destination lets its owner read its image.
-    pub const LENT_IMAGES: Self = Self(11);
-
-    /// The first version in which NBD between agents has checksums, also without TLS.
-    pub const CHECKED_NBD: Self = Self(11);
-
-    /// Every leader resolves the alerts of the one before it, so those that the history leaves open are firing.
-    pub const RESOLVED_ALERTS: Self = Self(11);
-
-    /// The first version whose registry has a host's drives and port from before its patch, and the hold of a
-    /// failed patch beside an operator's cordon.
-    pub const PATCH_BASELINES: Self = Self(11);
-
-    /// The first version in which an image may have marks for lost sectors, and a replica asks for what it cannot read.
-    pub const LOST_BLOCKS: Self = Self(11);
-
-    /// The first version in which a replica tells a slow comparison from a drive that hangs.
-    pub const SLOW_COMPARISONS: Self = Self(11);
-
-    /// The first version in which a disk's record names the detached hosts that may still have a guest of it.
-    pub const ABANDONED_HOSTS: Self = Self(11);
-
-    /// The first version in which the registry has the lock of an agent without a network card.
-    pub const STORED_LOCKS: Self = Self(11);
-
-    /// The first version whose agents keep a list of their guests.
-    pub const GUEST_LISTS: Self = Self(11);
-
-    /// The first version in which a disk's record names a standby whose own fences do not count.
-    pub const OVERRULED_STANDBYS: Self = Self(11);
-
-    /// The first version whose registry notes a deletion during a roll call, a destination that has not been heard,
-    /// and the disk that a stale copy was recovered as.
-    pub const NOTES_OF_DOUBT: Self = Self(11);
-
-    /// The first version whose history may have the alert `volume_unmended`.
-    pub const UNMENDED_VOLUMES: Self = Self(11);
-
-    /// The first version in which an owner says whether a plain export has had a newcomer.
-    pub const STAMPS: Self = Self(11);
-
-    /// The first version in which images have checksums.
-    pub const CHECKSUMS: Self = Self(11);
+    pub const FIRST: Self = Self(11);
 
     /// The version of this build.
-    pub const CURRENT: Self = Self(11);
+    pub const CURRENT: Self = Self(12);
 
     /// Returns the version that follows this one.
     #[must_use]
@@ -202,18 +162,18 @@ mod tests {
     use super::*;
 
     fn versions() -> impl Iterator<Item = Version> {
-        (0..14).chain([u32::MAX]).map(Version)
+        (0..15).chain([u32::MAX]).map(Version)
     }
 
     #[test]
     fn consecutive_versions_speak_the_older_and_others_are_refused() {
-        assert_eq!(Version(11).agree(Version(11)), Ok(Version(11)));
-        assert_eq!(Version(11).agree(Version(10)), Ok(Version(10)));
-        assert_eq!(Version(10).agree(Version(9)), Err(Mismatch::Unsupported));
+        assert_eq!(Version(12).agree(Version(12)), Ok(Version(12)));
+        assert_eq!(Version(12).agree(Version(11)), Ok(Version(11)));
+        assert_eq!(Version(11).agree(Version(10)), Err(Mismatch::Unsupported));
         assert_eq!(Version(7).admit(Version(11)), Err(Mismatch::NotUpgradable));
         assert_eq!(
-            Version(10).agree(Version(12)),
-            Err(Mismatch::TooFarApart { next: Version(11) })
+            Version(11).agree(Version(13)),
+            Err(Mismatch::TooFarApart { next: Version(12) })
         );
     }
 

@@ -403,7 +403,8 @@ impl Image {
 
     /// Makes sure that no version which keeps no checksums can open this image's copy. It blocks.
     pub(crate) fn shut_out_older_versions(&self) -> io::Result<()> {
-        self.state.as_ref().map_or(Ok(()), |it| it.raise_format())
+        let format = tidewater_version::FILE_FORMAT_CHECKSUMS;
+        (self.state.as_ref()).map_or(Ok(()), |it| it.raise_format(format))
     }
 
     /// Adds a guest's write to the write heat map.

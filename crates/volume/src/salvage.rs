@@ -29,17 +29,13 @@ pub struct Salvage<'a> {
 }
 
 impl<'a> Salvage<'a> {
-    /// Unless it `may_give_up`, the pass fails at the first bad sector.
-    pub fn new(
-        source: &'a Volume,
-        snapshot: Option<&'a SnapshotReader>,
-        may_give_up: bool,
-    ) -> Self {
+    /// Begins a pass over `snapshot`, or over the image of `source` if there is none.
+    pub fn new(source: &'a Volume, snapshot: Option<&'a SnapshotReader>) -> Self {
         Self {
             source,
             snapshot,
             first_failure: None,
-            sectors_left: u64::from(may_give_up) * SECTORS_MAX,
+            sectors_left: SECTORS_MAX,
         }
     }
 
@@ -81,18 +77,16 @@ impl<'a> Salvage<'a> {
 pub struct LentSalvage {
     source: Arc<Volume>,
     snapshot: Arc<SnapshotReader>,
-    may_give_up: bool,
     /// Since when each request has failed, and how many more sectors may be given up.
     failures: Mutex<(HashMap<ByteRange, Instant>, u64)>,
 }
 
 impl LentSalvage {
-    /// Unless it `may_give_up`, every read of a bad sector fails.
-    pub fn new(source: Arc<Volume>, snapshot: Arc<SnapshotReader>, may_give_up: bool) -> Self {
+    /// Begins a pass over `snapshot`, which is one of `source`.
+    pub fn new(source: Arc<Volume>, snapshot: Arc<SnapshotReader>) -> Self {
         Self {
             source,
             snapshot,
-            may_give_up,
             failures: Mutex::new((HashMap::new(), SECTORS_MAX)),
         }
     }
@@ -105,7 +99,7 @@ impl LentSalvage {
     /// Like [`Salvage::read`], but fails until this very request has failed for long enough. It blocks.
     pub fn read(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
         let read = self.snapshot.read_with_marks(bytes.clone());
-        if !matches!(read, Err(Error::Io(_))) || !self.may_give_up {
+        if !matches!(read, Err(Error::Io(_))) {
             return read;
         }
         let (failing, sectors_left) = &mut *self.failures.lock();

@@ -388,12 +388,12 @@ impl StateFile {
         self.store(slot.ok_or(VolumeError::Closed)?, self.get())
     }
 
-    /// Durably gives the file the newest format, which the previous release refuses.
-    pub(crate) fn raise_format(&self) -> io::Result<()> {
+    /// Durably gives the file at least this `format`, so that a release which does not know it refuses the copy.
+    pub(crate) fn raise_format(&self, format: u32) -> io::Result<()> {
         let mut slot = self.slot.lock();
         let slot = slot.as_mut().filter(|_| self.failure().is_none());
         let slot = slot.ok_or(VolumeError::Closed)?;
-        match slot.raise_format() {
+        match slot.raise_format(format) {
             true => self.store(slot, self.get()),
             false => Ok(()),
         }

@@ -20,10 +20,10 @@ const PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How often the blocks that could not be read get another try, if nothing else reads them.
 const RETRY_INTERVAL: Duration = Duration::from_secs(600);
 
-/// Gives a live copy checksums, once no host can go back to a version without them. Returns whether it has any.
+/// Gives a live copy checksums, once a controller has admitted this agent. Returns whether it has any.
 pub(super) fn start_if_due(copy: &LocalCopy) -> bool {
     copy.volume.image().checksums().is_some_and(|sums| {
-        if copy.context.has_version(Version::CHECKSUMS) && is_live(copy) {
+        if copy.context.has_version(Version::FIRST) && is_live(copy) {
             sums.start();
         }
         sums.is_started()
@@ -35,7 +35,7 @@ pub(super) async fn keep_checked(copy: &LocalCopy) {
     if let Some(sums) = copy.volume.image().checksums() {
         let work = async {
             if !sums.is_started() {
-                copy.context.await_version(Version::CHECKSUMS).await;
+                copy.context.await_version(Version::FIRST).await;
             }
             if !start_if_due(copy) {
                 return;

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_api::agent::{CopyState, FaultKind, MonotonicTimestamp};
 use tidewater_ownership::{CopyId, Role};
-use tidewater_version::Version;
 use tidewater_volume::storage::is_out_of_space;
 use tidewater_volume::{BlockSet, unblock};
 
@@ -120,8 +119,7 @@ impl LocalCopy {
                 is_any_known && (own.is_empty() || mirror.stats().has_point == Some(false))
             })
         };
-        self.context.has_version(Version::LOST_BLOCKS)
-            && (record.standby.as_ref()).is_none_or(|it| lacks_them(it.location.copy))
+        (record.standby.as_ref()).is_none_or(|it| lacks_them(it.location.copy))
     }
 
     /// The copy's worst fault, if it has any.
@@ -200,13 +198,9 @@ impl LocalCopy {
                 "The standby may have the only copy of them, so run `tidewater standby promote {disk}`, \
                  and then `tidewater disk verify {disk} --repair`"
             ),
-            (true, false) if self.context.has_version(Version::LOST_BLOCKS) => format!(
+            (true, false) => format!(
                 "Move the disk off that drive. Those bytes stay errors until its guest writes them again. \
                  A backup may have them, or an older copy that `tidewater disk show {disk}` lists"
-            ),
-            (true, false) => format!(
-                "The disk cannot be moved before `tidewater upgrade finish`. A backup may have \
-                 them, or an older copy that `tidewater disk show {disk}` lists"
             ),
             (false, _) => {
                 format!("`tidewater disk verify {disk}` shows whether its owner has them")

@@ -26,7 +26,6 @@ use tidewater_ownership::{
     Attachment, ConnectionNumber, CopyId, DiskId, DiskRecord, Epoch, Requester, Stamp, WriteSession,
 };
 use tidewater_transport::ClientCertProof;
-use tidewater_version::Version;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -454,15 +453,15 @@ impl OwnerProxy {
             Err(_) => search.note_failure(&owner.host),
             Ok(_) => {}
         }
-        let (connection, no_loss_since, version) = match dialled {
+        let (connection, no_loss_since) = match dialled {
             Ok((
                 connection,
                 PeerResponse::Forward {
                     no_loss_since,
                     size_bytes,
                 },
-                version,
-            )) if self.accepts_size(size_bytes) => (connection, no_loss_since, version),
+                _,
+            )) if self.accepts_size(size_bytes) => (connection, no_loss_since),
             Ok((_, PeerResponse::Moved(redirect), _)) if redirect.epoch > owner.epoch => {
                 *self.redirect.lock() = Some(redirect);
                 return None;
@@ -480,7 +479,7 @@ impl OwnerProxy {
             Ok(_) => return None,
         };
         let mut stamp = None;
-        if self.plain_guest.get().is_some() && version >= Version::STAMPS {
+        if self.plain_guest.get().is_some() {
             let asked = newcomers::ask(context, disk, owner, address, self.cert_proof.clone());
             stamp = Box::pin(asked).await;
             // A guest that was only refused may have come after that epoch's stamps had been handed over.

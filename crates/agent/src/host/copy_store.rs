@@ -8,7 +8,6 @@ use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
-use tidewater_version::Version;
 use tidewater_volume::storage::{LocalDirectory, OVERWRITTEN_FILES};
 use tidewater_volume::{
     BlockSet, Identity, LostMarks, NewImage, Salvage, SnapshotReader, Succession, Volume, WriteOp,
@@ -390,8 +389,7 @@ impl CopyStore {
         }
         let (mut offset, mut lost) = (0, BlockSet::default());
         let (marks, own_marks) = (source.unreadable().marks(), LostMarks(record.id));
-        let may_give_up = context.has_version(Version::LOST_BLOCKS);
-        let mut salvage = Salvage::new(source, snapshot.as_deref(), may_give_up);
+        let mut salvage = Salvage::new(source, snapshot.as_deref());
         while offset < size_bytes {
             let extents = match &snapshot {
                 Some(snapshot) => snapshot.extents(offset..size_bytes)?,

@@ -476,14 +476,6 @@ async fn ask(
     hello: &PeerHello,
     version: Version,
 ) -> io::Result<PeerResponse> {
-    let needed = match hello.request {
-        PeerRequest::Image { .. } => Version::LENT_IMAGES,
-        PeerRequest::Stamp { .. } | PeerRequest::InheritStamps { .. } => Version::STAMPS,
-        _ => Version::FIRST,
-    };
-    if version < needed {
-        return Err(io::ErrorKind::Unsupported.into());
-    }
     FrameWriter::new(&mut *connection).write(hello, &[]).await?;
     protect(connection, hello, version);
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
@@ -525,7 +517,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | RetiredHasHypervisor => false,
     };
     connection.agreed_version = version.0;
-    if carries_nbd && version >= Version::CHECKED_NBD {
+    if carries_nbd {
         connection.add_checksums();
     }
 }

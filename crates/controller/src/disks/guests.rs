@@ -2,7 +2,6 @@
 //! does not connect again after its agent's restart, and a fenced one may live on for as long as it likes.
 
 use tidewater_ownership::{Attachment, Change, DiskRecord, HostName, RunId, RunName};
-use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 
@@ -52,10 +51,7 @@ pub(super) fn note_abandoned_hosts(
     before: &DiskRecord,
     after: &DiskRecord,
 ) -> Option<Change> {
-    if before.attached == after.attached
-        || after.deleted
-        || cluster.catalog.cluster_version() < Version::ABANDONED_HOSTS
-    {
+    if before.attached == after.attached || after.deleted {
         return None;
     }
     let is_vacant = |host: &HostName| {

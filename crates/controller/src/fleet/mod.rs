@@ -159,8 +159,6 @@ pub(crate) struct Fleet {
     pub alerts: BTreeMap<AlertKey, Alert>,
     /// Those of them that began before this leader was listening, and that it has yet to judge.
     pub unchecked_alerts: BTreeSet<AlertKey>,
-    /// The unchecked alerts that are not shown, because an older leader may have failed to resolve them.
-    pub doubtful_alerts: BTreeMap<AlertKey, Alert>,
     /// What is wrong with the store, once this leader has found that out.
     pub registry_troubles: Option<Vec<String>>,
     /// Whether the last push to each Alertmanager has succeeded.
@@ -310,7 +308,6 @@ impl Fleet {
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),
             unchecked_alerts: BTreeSet::new(),
-            doubtful_alerts: BTreeMap::new(),
             registry_troubles: None,
             pushes_succeed: HashMap::new(),
             events: EventLog::new(clock, catalog),
@@ -326,9 +323,6 @@ impl Fleet {
         fleet.events.inherit(&self.events, catalog);
         fleet.alerts = crate::events::open_alerts(catalog, &fleet.events);
         fleet.unchecked_alerts = fleet.alerts.keys().cloned().collect();
-        if catalog.cluster_version() < tidewater_version::Version::RESOLVED_ALERTS {
-            fleet.doubtful_alerts = std::mem::take(&mut fleet.alerts);
-        }
         fleet.control_plane = self.control_plane.unprobed();
         fleet.health = Judge::new(self.health.patience);
         let copies = catalog.disks.values().flat_map(|record| record.copies());

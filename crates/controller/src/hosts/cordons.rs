@@ -2,7 +2,6 @@
 //! died from one that was powered off on purpose. It also keeps a former data directory from taking the name back.
 
 use tidewater_ownership::{DriveId, HostName};
-use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::failure::ApiResult;
@@ -50,20 +49,14 @@ pub(crate) fn held_for_patch(
     before: Option<&Baseline>,
 ) -> HostEntry {
     HostEntry {
-        before_patch: stores_both_holds(cluster).then(|| before.cloned().unwrap_or_default()),
+        before_patch: Some(before.cloned().unwrap_or_default()),
         ..held(cluster, host, entry, Hold::Patch)
     }
 }
 
-/// Whether a host that has failed its patch may still be cordoned for that.
-pub(crate) fn may_be_held_for_patch(cluster: &Cluster, host: &HostName) -> bool {
-    (cluster.catalog.hosts.get(host))
-        .is_some_and(|it| it.has(Hold::Patch) || (it.cordoned && !stores_both_holds(cluster)))
-}
-
-/// In an older registry, an operator's hold takes the place of a patch's.
-fn stores_both_holds(cluster: &Cluster) -> bool {
-    cluster.catalog.cluster_version() >= Version::PATCH_BASELINES
+/// Whether `host` is cordoned for a patch that was given up. A command that has timed out may yet reboot it.
+pub(crate) fn is_held_for_patch(cluster: &Cluster, host: &HostName) -> bool {
+    (cluster.catalog.hosts.get(host)).is_some_and(|it| it.has(Hold::Patch))
 }
 
 /// Whoever cordons a host that is down knows of that, so only the guests that have yet to be fenced count from then on.

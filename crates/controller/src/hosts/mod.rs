@@ -12,7 +12,7 @@ mod view;
 
 pub(crate) use control_plane::{ControlPlane, indispensable, is_planned_trouble, working_seats};
 pub(crate) use cordons::{
-    Hold, cordon_drive, cordoned, held_for_patch, is_drive_cordoned, lifted, may_be_held_for_patch,
+    Hold, cordon_drive, cordoned, held_for_patch, is_drive_cordoned, is_held_for_patch, lifted,
     note_guests,
 };
 pub(crate) use drives::{

@@ -240,7 +240,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
             .flat_map(|agent| agent.cards.iter().copied().take(CARDS_MAX))
             .collect(),
         boot: directory.and(known_boot(report)),
-        lock: HostEntry::lock_of(report, cluster.catalog.cluster_version()),
+        lock: HostEntry::lock_of(report),
         has_owned: known.is_some_and(|it| it.has_owned && it.directory == directory),
         former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
         protocol_version: report.protocol_version,

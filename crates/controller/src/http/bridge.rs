@@ -3,7 +3,6 @@
 use axum::Json;
 use axum::extract::State;
 use tidewater_api::nova::{CinderReport, NovaOrders, NovaReport};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -39,8 +38,6 @@ async fn report_cloud(
     responses((status = OK)))]
 async fn report_volumes(State(controller): Shared, Json(report): Json<CinderReport>) -> Reply<()> {
     controller.reach(Default::default()).await?;
-    if controller.read(|it| it.catalog.cluster_version() >= Version::UNMENDED_VOLUMES) {
-        controller.state.write().fleet.absorb_cinder_report(report);
-    }
+    controller.state.write().fleet.absorb_cinder_report(report);
     Ok(Json(()))
 }

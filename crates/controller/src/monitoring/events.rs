@@ -285,8 +285,6 @@ pub(crate) fn set_alerts(state: &mut State, mut firing: Firing, judged: &BTreeSe
     let cluster = state.current();
     let planned = Vec::from_iter(firing.messages.keys().map(|key| is_planned(&cluster, key)));
     let mut former = std::mem::take(&mut state.fleet.alerts);
-    let doubtful = BTreeSet::from_iter(state.fleet.doubtful_alerts.keys().cloned());
-    former.append(&mut state.fleet.doubtful_alerts);
     for ((key, message), is_planned) in firing.messages.into_iter().zip(planned) {
         let before = former.remove(&key);
         let (kind, disk, host) = key.clone();
@@ -314,8 +312,6 @@ pub(crate) fn set_alerts(state: &mut State, mut firing: Firing, judged: &BTreeSe
     for (key, alert) in former {
         if !state.fleet.unchecked_alerts.contains(&key) {
             announce_alert(state, &alert, "resolved", Timestamp::now());
-        } else if doubtful.contains(&key) {
-            state.fleet.doubtful_alerts.insert(key, alert);
         } else {
             state.fleet.alerts.insert(key, alert);
         }

@@ -26,7 +26,6 @@ use tidewater_ownership::{
     Answer, Attendance, CopyId, CopyLocation, DiskId, DiskName, DiskRecord, DriveId, Epoch,
     HostName, RollCall,
 };
-use tidewater_version::Version;
 pub(crate) use updates::{UnprovenRecords, record_unknown_disk, store_settlement};
 
 use self::arrivals::forgotten_hosts;
@@ -281,7 +280,6 @@ pub(crate) fn hold<T>(
         is_move_forgotten: (record.moving.as_ref())
             .is_some_and(|job| !cluster.catalog.moves.contains_key(&job.id)),
         is_being_created,
-        may_overrule_standby: cluster.catalog.cluster_version() >= Version::OVERRULED_STANDBYS,
         deletion: (cluster.fleet.roll_calls.deletions.get(&record.id))
             .map(|(witness, generation)| (witness, *generation)),
         new_copy_id: &changes::new_copy_id,

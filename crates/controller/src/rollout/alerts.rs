@@ -45,7 +45,7 @@ fn check_failed_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
             matches!(it.stage, Stage::Done | Stage::Failed)
                 && it.times.ended_at > turn.times.ended_at
         });
-        let is_held = hosts::may_be_held_for_patch(cluster, host);
+        let is_held = hosts::is_held_for_patch(cluster, host);
         if let Some(why) = turn.error.as_ref().filter(|_| is_held && !is_superseded) {
             let message = format!(
                 "{host} has failed in rollout {id}, and is cordoned: {why}. Once you have repaired it, run \

@@ -5,7 +5,6 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::DriveId;
-use tidewater_version::Version;
 
 /// What works on a host at one moment. It is stored, because the next leader will not have heard it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,20 +62,6 @@ impl Baseline {
             Some("its port for other agents takes no connection")
         } else {
             None
-        }
-    }
-
-    /// The part that the registry of a cluster with this `version` can hold.
-    pub(super) fn within(self, version: Version) -> Self {
-        match version >= Version::PATCH_BASELINES {
-            true => self,
-            false => Self {
-                directory: None,
-                drives: BTreeSet::new(),
-                is_port_open: false,
-                faulty_standbys: None,
-                ..self
-            },
         }
     }
 }

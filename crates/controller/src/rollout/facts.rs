@@ -53,7 +53,7 @@ fn present(cluster: &Cluster, host: &HostName) -> Baseline {
         (hosts::drives(cluster, host).into_iter()).partition(|it| it.problem.is_some());
     let faulty_standbys = standbys_on(cluster, host)
         .filter(|(record, at)| standbys::standby_error(cluster, record, at).is_some());
-    let baseline = Baseline {
+    Baseline {
         boot: status.agent.as_ref().map_or(0, |agent| agent.boot),
         faulty_drives: faulty.len(),
         seats: hosts::working_seats(cluster, host),
@@ -62,8 +62,7 @@ fn present(cluster: &Cluster, host: &HostName) -> Baseline {
         drives: working.iter().filter_map(|it| it.id).collect(),
         is_port_open: (cluster.fleet.inspections.get(host)).is_some_and(|it| it.is_port_open),
         faulty_standbys: Some(faulty_standbys.count()).filter(|count| *count > 0),
-    };
-    baseline.within(cluster.catalog.cluster_version())
+    }
 }
 
 fn standbys_on<'a>(

@@ -6,13 +6,10 @@
 //! an older controller that reads the entry stops, because it would otherwise drop the unknown
 //! field when it next wrote that entry.
 
-use std::any::Any;
-
 use serde::Deserialize;
-use tidewater_ownership::DiskRecord;
 use tidewater_version::{Mismatch, Version};
 
-use super::entries::{Entry, Generation, Tombstone};
+use super::entries::{Entry, Generation};
 
 /// Why this controller must not use the registry.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -52,23 +49,6 @@ pub(crate) enum DecodeError {
     Incompatible(#[from] Incompatible),
     #[error(transparent)]
     Damaged(#[from] serde_json::Error),
-}
-
-/// Encodes `entry`, without the notes that a controller of `cluster_version` would not understand.
-pub(super) fn encode<T: Entry>(entry: &T, cluster_version: Version) -> serde_json::Result<Vec<u8>> {
-    let any: &dyn Any = entry;
-    if cluster_version >= Version::NOTES_OF_DOUBT {
-        serde_json::to_vec(entry)
-    } else if let Some(mut record) = any.downcast_ref::<DiskRecord>().cloned() {
-        (record.was_deleted_in_doubt, record.unheard_destination) = (false, None);
-        (record.retired.iter_mut()).for_each(|it| it.recovered_as = None);
-        serde_json::to_vec(&record)
-    } else if let Some(mut tombstone) = any.downcast_ref::<Tombstone>().cloned() {
-        tombstone.was_in_doubt = false;
-        serde_json::to_vec(&tombstone)
-    } else {
-        serde_json::to_vec(entry)
-    }
 }
 
 /// Decodes the entry at `key`, unless that would lose or misread any part of it.

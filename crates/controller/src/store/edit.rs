@@ -9,7 +9,6 @@ use tidewater_ownership::{
     Applied, Change, CopyLocation, DiskRecord, Move, MoveId, MoveStats, Origin, Outcome, Refusal,
 };
 use tidewater_registry::{Revision, Transaction};
-use tidewater_version::Version;
 
 use super::catalog::Catalog;
 use super::entries::*;
@@ -27,8 +26,6 @@ pub(crate) struct RegistryUpdate {
     transaction: Transaction,
     /// The run of the store that the update was decided in, unless the update begins a generation.
     pub(super) run: Option<String>,
-    /// The cluster's version, which limits what may be stored.
-    cluster_version: Version,
     /// The lines to log once the transaction is committed.
     notes: Vec<Note>,
     /// What must be known before this may be committed. See [`Self::held_back`].
@@ -65,7 +62,6 @@ impl RegistryUpdate {
         let edit = Self {
             transaction: Transaction::new().put(HEAD, ""),
             run: generation.map(|generation| generation.identity.clone()),
-            cluster_version: generation.map_or(Version::CURRENT, |it| it.cluster_version),
             notes: Vec::new(),
             awaited: None,
             takes_room: false,
@@ -90,8 +86,7 @@ impl RegistryUpdate {
 
     /// Writes an entry, whatever its present value is.
     pub(crate) fn put<T: Entry>(mut self, id: &T::Id, value: &T) -> Self {
-        let json = super::compatibility::encode(value, self.cluster_version)
-            .expect("entries came from JSON, and have text keys");
+        let json = serde_json::to_vec(value).expect("entries came from JSON, and have text keys");
         self.transaction = self.transaction.put(T::key(id), json);
         self
     }

@@ -293,14 +293,8 @@ pub(crate) struct HostEntry {
 impl HostEntry {
     /// What is stored of the [`tidewater_api::agent::AgentId::lock`] in `report`. Only an agent without a network card needs
     /// that to keep its name at a new address. Storing it costs a write after each reboot.
-    pub(crate) fn lock_of(
-        report: &tidewater_api::agent::Report,
-        cluster_version: Version,
-    ) -> Option<u64> {
-        let agent = report.agent.as_ref().filter(|it| it.cards.is_empty())?;
-        agent
-            .lock
-            .filter(|_| cluster_version >= Version::STORED_LOCKS)
+    pub(crate) fn lock_of(report: &tidewater_api::agent::Report) -> Option<u64> {
+        report.agent.as_ref().filter(|it| it.cards.is_empty())?.lock
     }
 
     /// What `former_directories` becomes when `directory` is registered.

@@ -92,7 +92,7 @@ fn receive(
             entry.registration == report.registration
                 && entry.directory == report.agent.as_ref().map(|agent| agent.directory)
                 && entry.machine == report.agent.as_ref().and_then(|agent| agent.machine)
-                && entry.lock == HostEntry::lock_of(&report, catalog.cluster_version())
+                && entry.lock == HostEntry::lock_of(&report)
                 && entry.protocol_version == report.protocol_version
         });
         if !is_registered || is_entry_outdated || has_later_tenure || ends_waiver {

@@ -271,7 +271,7 @@ async fn a_registry_and_a_backup_of_version_9_are_refused_and_stay_as_they_are(
         Vec::from_iter(stored.map(|entry| (entry.key, entry.value, entry.version)))
     };
     let before = contents().await;
-    let advice = "Run version 10 everywhere first, and then `tidewater upgrade finish`";
+    let advice = "Run version 11 everywhere first, and then `tidewater upgrade finish`";
     let refusal = error_of_controller(&cluster, async {}).await;
     assert!(refusal.contains(advice), "{refusal}");
     assert_eq!(contents().await, before);
@@ -290,8 +290,8 @@ async fn agents_of_versions_8_and_9_are_refused(cluster: Cluster) {
     let version = async || Some(cluster.client.upgrade().await.ok()?.cluster_version);
     until(async || version().await.filter(|it| *it == PREVIOUS)).await;
     for (host, version, advice) in [
-        ("ash", Version(8), "Run version 10 everywhere first"),
-        ("birch", Version(9), "Run version 10 everywhere first"),
+        ("ash", Version(8), "Run version 11 everywhere first"),
+        ("birch", Version(9), "Run version 11 everywhere first"),
     ] {
         let agent = &cluster.agents[host];
         agent.script(move |report| (report.protocol_version, report.agent) = (version, None));

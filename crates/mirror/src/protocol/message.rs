@@ -274,11 +274,9 @@ pub enum Reply {
     /// The standbys on the receiver's host have this cut as their common point. It is sent only on a
     /// stream that has carried a [`Message::Cut`].
     CommonPoint(CutId),
-    /// The receiver cannot read these blocks, and wants them again. It replaces any earlier list, and needs
-    /// [`tidewater_version::Version::LOST_BLOCKS`].
+    /// The receiver cannot read these blocks, and wants them again. It replaces any earlier list.
     Unreadable(Runs),
-    /// Like [`Reply::Busy`], but the receiver has read more of a frame's blocks since. It needs
-    /// [`tidewater_version::Version::SLOW_COMPARISONS`].
+    /// Like [`Reply::Busy`], but the receiver has read more of a frame's blocks since.
     Comparing,
 }
 

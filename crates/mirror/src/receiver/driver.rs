@@ -141,7 +141,6 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         ordered_work: Arc::default(),
         cut_arrived: Notify::new(),
         hello_sent: Notify::new(),
-        version: target.version(),
     };
     let (arrive, arrivals) = mpsc::unbounded_channel();
     let intake = Intake {
@@ -160,7 +159,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         Err(error) = receiver.keep_saving(to_save) => Err(error),
         Err(error) = receiver.keep_retiring(to_retire) => Err(error),
         Err(error) = receiver.keep_advancing(target, &retire) => Err(error),
-        Err(error) = receiver.keep_asking(), if receiver.version >= Version::LOST_BLOCKS => Err(error),
+        Err(error) = receiver.keep_asking() => Err(error),
         cutover = receiver.apply_frames(arrivals, target, &unsaved, &retire) => cutover.map(Some),
         never = intake.run(reader, target) => match never {},
     };
@@ -199,7 +198,6 @@ struct Receiver<'a, W> {
     /// Notified when a recovery point has followed a cut.
     cut_arrived: Notify,
     hello_sent: Notify,
-    version: Version,
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
@@ -428,7 +426,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         // The list is read under the lock, so that it cannot follow a newer one.
         let mut replies = self.replies.lock().await;
         let blocks = self.volume.unreadable().get();
-        if !blocks.is_empty() && self.version >= Version::LOST_BLOCKS {
+        if !blocks.is_empty() {
             replies.hold(&Reply::Unreadable(blocks), &[])?;
         }
         Ok(())
@@ -457,7 +455,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 return Ok(result);
             }
             let has_advanced = self.volume.replica().read_count() > reads;
-            match has_advanced && self.version >= Version::SLOW_COMPARISONS {
+            match has_advanced {
                 true => self.reply(Reply::Comparing).await?,
                 false => self.reply(Reply::Busy).await?,
             }

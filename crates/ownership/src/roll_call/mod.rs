@@ -150,8 +150,6 @@ pub struct RollCall<'a> {
     pub is_move_forgotten: bool,
     /// Whether the owner's host is still at work on the disk's first copy, and has heard of no epoch.
     pub is_being_created: bool,
-    /// Whether the cluster's version allows [`DiskRecord::overruled_standby`].
-    pub may_overrule_standby: bool,
     /// A host that can prove that the disk was deleted, and the generation in which it was told so.
     pub deletion: Option<(&'a HostName, u64)>,
     /// Returns an id that no copy has had.

@@ -168,7 +168,6 @@ impl DiskRecord {
             let knows_every_fence = owner.doubt.is_none() && owner.is_live() && !is_new_owner;
             next.overruled_standby = (self.standby.as_ref().map(|it| &it.location))
                 .filter(|at| knows_every_fence && !call.has_answered(&at.host))
-                .filter(|_| call.may_overrule_standby)
                 .map(|at| at.copy);
         }
         // A replica that missed the roll call after a rollback may hold a fence that the record has

@@ -98,7 +98,6 @@ impl World {
             is_move_forgotten: self.forgotten_move.is_some()
                 && self.forgotten_move == self.move_id(),
             is_being_created: false,
-            may_overrule_standby: true,
             deletion: None,
             new_copy_id: &|| {
                 last_id.set(last_id.get() + 1);

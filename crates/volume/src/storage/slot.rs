@@ -44,6 +44,15 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
     /// Creates the file atomically and durably, in place of any that has the name. On a full file
     /// system its space comes out of the reserve.
     pub fn create(directory: &dyn Directory, name: &Path, value: &T) -> io::Result<Self> {
+        Self::create_as(directory, name, value, FILE_FORMAT_USUAL)
+    }
+
+    fn create_as(
+        directory: &dyn Directory,
+        name: &Path,
+        value: &T,
+        format: u32,
+    ) -> io::Result<Self> {
         let draft = name.with_extension("new");
         let (reserve, bytes) = (directory.reserve(), 2 * COPY_BYTES as u64);
         let slot = reserve.spend(bytes, || {
@@ -52,7 +61,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
                 file,
                 reserve: Arc::clone(&reserve),
                 revision: 0,
-                format: FILE_FORMAT_USUAL,
+                format,
                 value: PhantomData,
             };
             (slot.store_large(value))
@@ -132,9 +141,11 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         self.format < FILE_FORMAT_USUAL
     }
 
-    /// Gives the values that are stored from now on the newest format. Returns whether that is a change.
-    pub(crate) fn raise_format(&mut self) -> bool {
-        std::mem::replace(&mut self.format, FILE_FORMAT) < FILE_FORMAT
+    /// Gives the values that are stored from now on at least this `format`. Returns whether that is a change.
+    pub(crate) fn raise_format(&mut self, format: u32) -> bool {
+        let is_higher = format > self.format;
+        self.format = self.format.max(format);
+        is_higher
     }
 
     /// Rewrites the file in the present format, if it exists and has an older one. From then on an
@@ -174,7 +185,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         match self.store_large(value) {
             Err(error) if is_media_error(&error) => {
                 tracing::warn!(%error, file = %name.display(), "moving a file off a bad sector");
-                *self = Self::create(directory, name, value)?;
+                *self = Self::create_as(directory, name, value, self.format)?;
                 // A file that was last changed by anything but a write is taken for a restored one.
                 self.store_large(value)
             }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tidewater_ownership::{Epoch, Event};
 use tidewater_transport::Connection;
-use tidewater_version::Version;
 use tidewater_volume::{LentSalvage, SnapshotReader, unblock};
 use tokio_util::sync::CancellationToken;
 
@@ -131,8 +130,7 @@ impl CopyTask {
         let record = self.copy.record_cache.record();
         let owner = record.as_ref().map_or(context.name(), |it| &it.owner.host);
         let pacer = Pacer::new(context, owner, overhead(&connection));
-        let may_give_up = context.has_version(Version::LOST_BLOCKS);
-        let salvage = LentSalvage::new(Arc::clone(&self.copy.volume), snapshot, may_give_up);
+        let salvage = LentSalvage::new(Arc::clone(&self.copy.volume), snapshot);
         let serve = async move |mut connection, stop: CancellationToken, _in_use| {
             send_response(&mut connection, &offer).await?;
             let device = PacedReads::new(SalvagedSnapshot(salvage.into()), pacer);

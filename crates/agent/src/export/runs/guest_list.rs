@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_ownership::{DiskId, DiskName, Guest, Guests, Process, RunId};
-use tidewater_version::Version;
 use tidewater_volume::unblock;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -133,24 +132,13 @@ pub(crate) async fn keep_guests_stored(host: Arc<Host>) {
     let list = &host.guest_list;
     let mut changes = list.guests.subscribe();
     let mut backoff = Backoff::up_to(5 * PATIENCE);
-    let (mut versions, mut was_final) = (host.context.cluster_version.subscribe(), false);
     loop {
         let guests = changes.borrow_and_update().clone();
-        let is_final = *versions.borrow_and_update() >= Some(Version::GUEST_LISTS);
-        if guests == *list.stored.borrow() && (is_final == was_final || guests.all().is_empty()) {
-            let changed = tokio::select! {
-                changed = changes.changed() => changed,
-                changed = versions.changed() => changed,
-            };
-            changed.expect("the host keeps the senders");
+        if guests == *list.stored.borrow() {
+            changes.changed().await.expect("the host keeps the sender");
             continue;
         }
-        // Until an upgrade is finished, an older agent may run before the file is read again.
-        let mut written = guests.clone();
-        if !is_final {
-            written.doubt_goodbyes();
-        }
-        let (own, json) = (Arc::clone(&host), serde_json::to_vec(&written));
+        let (own, json) = (Arc::clone(&host), serde_json::to_vec(&guests));
         let storing = unblock(move || {
             let json = json?;
             (own.context.reserve).spend(0, || write(&own.guest_list.path, &json))
@@ -158,7 +146,6 @@ pub(crate) async fn keep_guests_stored(host: Arc<Host>) {
         match storing.await {
             Ok(()) => {
                 list.stored.send_replace(guests);
-                was_final = is_final;
                 backoff = Backoff::up_to(5 * PATIENCE);
             }
             Err(error) => {

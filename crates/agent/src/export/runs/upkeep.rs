@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tidewater_ownership::{Attachment, Change, DiskRecord};
-use tidewater_version::Version;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -77,10 +76,7 @@ impl Runs {
         let mut unconnected = self.unconnected(host, record);
         if let Some(ended) = unconnected.find(|it| it.process().is_some_and(has_exited)) {
             let run = ended.run();
-            let mut outdated_stops = host.guest_list.borrow().outdated_stops(record, run);
-            if *host.context.cluster_version.borrow() < Some(Version::GUEST_LISTS) {
-                outdated_stops.clear();
-            }
+            let outdated_stops = host.guest_list.borrow().outdated_stops(record, run);
             let host = here.clone();
             return Some(match outdated_stops.is_empty() {
                 true => Change::EndRun { host, run },

@@ -14,7 +14,7 @@ use tidewater_ownership::HostName;
 use tidewater_registry::Revision;
 
 pub(crate) use self::survey::run;
-use super::cordons::{Hold, may_be_held_for_patch};
+use super::cordons::is_held_for_patch;
 use super::power_off::{Obstacle, local_obstacles};
 use crate::clock;
 use crate::cluster::Cluster;
@@ -217,7 +217,7 @@ fn need_for_seats(cluster: &Cluster, host: &HostName) -> Option<String> {
         Some(other) if cluster.catalog.rollouts.is_patching(other) => {
             format!("{other} is being patched")
         }
-        Some(other) if has_failed(cluster, other) => format!("{other} has failed its patch or was skipped in it, and is neither done nor uncordoned"),
+        Some(other) if is_held_for_patch(cluster, other) => format!("{other} has failed its patch or was skipped in it, and is neither done nor uncordoned"),
         Some(other) if seat.is_working && matches!(rank(cluster, other).0, Claim::Answer | Claim::Question) => format!(
             "{other} was called safe first (that holds for ten minutes, or until it is rebooted or uncordoned)"
         ),
@@ -304,7 +304,7 @@ enum Claim {
 fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostName) {
     let claim = match cluster.catalog.rollouts.turn_of(host) {
         Some(turn) if turn.may_be_patching() => Claim::Patch,
-        _ if has_failed(cluster, host) => Claim::Patch,
+        _ if is_held_for_patch(cluster, host) => Claim::Patch,
         Some(turn) if turn.stage.has_place() => Claim::Place,
         _ if counts(cluster, host, answered(cluster, host)) => Claim::Answer,
         Some(_) => Claim::Draining,
@@ -326,14 +326,6 @@ fn rank<'a>(cluster: &Cluster, host: &'a HostName) -> (Claim, usize, &'a HostNam
         .iter()
         .position(|(it, _)| it == host);
     (claim, place.unwrap_or(usize::MAX), host)
-}
-
-/// Whether `host` is held for a patch that was given up. A command that has timed out may yet reboot it.
-fn has_failed(cluster: &Cluster, host: &HostName) -> bool {
-    let has_failed_turn =
-        || (cluster.catalog.rollouts.active()).any(|it| it.turn(host).stage == Stage::Failed);
-    (cluster.catalog.hosts.get(host)).is_some_and(|it| it.has(Hold::Patch))
-        || (may_be_held_for_patch(cluster, host) && has_failed_turn())
 }
 
 /// Whether `host` would be drained in vain, because `rollout` has yet to patch another host that stands before it.

@@ -6,7 +6,6 @@ use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{Disk, ProvisionDisk, ResizeDisk, StandbyState};
 use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::creation::check_size;
@@ -138,11 +137,10 @@ fn revise_within_room(
         if let Ok(after) = record.apply(&change, 0) {
             capacity::expect_room_to_become(cluster, record, &after.record)?;
         }
-        let guest = record.attachments.holder().filter(|it| {
-            matches!(change, Change::Grow { .. })
-                && it.run().count > 0
-                && cluster.catalog.cluster_version() >= Version::GUEST_LISTS
-        });
+        let guest = record
+            .attachments
+            .holder()
+            .filter(|it| matches!(change, Change::Grow { .. }) && it.run().count > 0);
         let note = guest.map(|it| Change::NoteToldSize {
             host: it.host.clone(),
             size_bytes: record.told_size_bytes.unwrap_or(record.size_bytes),

@@ -202,7 +202,6 @@ fn after_roll_call(backup: &Attachments, reported: &Attachments) -> Attachments 
         high_water_mark: Position::default(),
         is_move_forgotten: false,
         is_being_created: false,
-        may_overrule_standby: true,
         deletion: None,
         new_copy_id: &|| unreachable!("no copy is lost"),
         now: 0,
