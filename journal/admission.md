@@ -8,7 +8,7 @@ bytes that must cross. The planner has to keep every link full with as few moves
 All figures are from a fluid model that drives the real planner in 1,500 steps or so: 25 Gb/s links, 20
 disks a host of 200 GB to 2 TB, uniform writes, and no limit from the disks themselves.
 
-    cargo test -p tidewater-controller --test planner -- --nocapture
+    cargo test -p tidewater-planner --test planner -- --nocapture
 
 ## How many
 

@@ -361,7 +361,7 @@ The same cause very probably explains the second run, but its history is gone. T
 
 ## At full size, in a model
 
-    cargo test -p tidewater-controller --test planner -- --nocapture
+    cargo test -p tidewater-planner --test planner -- --nocapture
 
 The real planner runs in virtual time over 2,000 hosts, with 2 TB disks, guests that write 300 MB/s
 uniformly, and 25 Gb/s links. Disks, latency and headers are left out.

@@ -12,9 +12,9 @@
 //! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
 //!
 //! Each subject has a folder: `disks`, `hosts`, `moves`, `standbys`, `vms`, `failover`, `roll_call`, `rollout`, `upgrades`,
-//! [`placement`], `health`, `events` and `monitoring`. In a folder, `state` derives facts, `view` builds responses, and the other files decide.
+//! `placement`, `health`, `events` and `monitoring`. In a folder, `state` derives facts, `view` builds responses, and the other files decide.
 //! `intents` says where copies should be, and `reconciler` brings them there with the hosts and links that
-//! [`planner`] allots. `tasks` starts the background work, and `http` acts on request.
+//! [`tidewater_planner`] allots. `tasks` starts the background work, and `http` acts on request.
 //!
 //! A function that takes a `Cluster` does no I/O. Every write to the registry is conditional on the entries that it
 //! was decided from, so a decision that has become outdated fails with a conflict.
@@ -45,8 +45,7 @@ mod monitoring;
 mod moves;
 mod nova;
 mod order_watchers;
-pub mod placement;
-pub mod planner;
+mod placement;
 mod postdated;
 mod reading;
 mod rebalance;

@@ -10,9 +10,9 @@ use tidewater_space::{Account, Margins};
 use super::stale::{Fate, fate};
 use crate::cluster::Cluster;
 use crate::fleet::HostStatus;
-use crate::planner::{DriveKey, Holding, Ledger, Need};
 use crate::store::Versioned;
 use crate::{health, hosts};
+use tidewater_planner::{DriveKey, Holding, Ledger, Need};
 
 /// How long both ends of a move may take to report its handoff. It is a judgement.
 const SETTLING_SECONDS: u64 = 3;

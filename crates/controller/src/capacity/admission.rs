@@ -14,7 +14,7 @@ use tidewater_space::{FillMax, copy_bytes};
 use super::accounts::{ledger, thick_bytes};
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
-use crate::planner::{Ledger, Need};
+use tidewater_planner::{Ledger, Need};
 
 /// Without a limit, this is how often a host may be overcommitted before an alert says so. It is Cinder's default.
 const NOTICED_OVERCOMMIT: Overcommit = Overcommit(20.0);

@@ -15,8 +15,8 @@ use tidewater_space::copy_bytes;
 use super::accounts::{ledger_without_relocations, live_copy_on};
 use crate::cluster::Cluster;
 use crate::hosts;
-use crate::planner::{Holding, Ledger, Need};
 use crate::store::{Avoid, Group, Intent};
+use tidewater_planner::{Holding, Ledger, Need};
 
 /// A live copy on a drive that is being emptied.
 #[derive(Debug)]

@@ -1,7 +1,7 @@
 //! The hosts' space: how it is counted, what may be promised of it, and when stale copies give it up.
 //!
 //! The rules themselves are in [`tidewater_space`], which the agents enforce, and in
-//! [`crate::planner::Ledger`]. Every question about space is asked of a host's [`ledger`].
+//! [`tidewater_planner::Ledger`]. Every question about space is asked of a host's [`ledger`].
 
 mod accounts;
 mod admission;

@@ -9,7 +9,7 @@ use super::accounts::ledger;
 use super::admission::is_overcommitted_by;
 use crate::cluster::Cluster;
 use crate::fleet::HostStatus;
-use crate::planner::DriveKey;
+use tidewater_planner::DriveKey;
 
 /// A host is low on space below this share of free space. Kubernetes evicts at the same figure.
 const LOW_PERCENT: u64 = 10;

@@ -11,7 +11,7 @@ use super::accounts::ledger;
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::hosts;
-use crate::planner::DriveKey;
+use tidewater_planner::DriveKey;
 
 fn show(account: Account, room_bytes: u64, provisioned_bytes: u64) -> Space {
     Space {

@@ -10,7 +10,8 @@ use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::placement::{self, Needs, Seat};
 use crate::reconciler::sites;
-use crate::{capacity, planner, vms};
+use crate::{capacity, vms};
+use tidewater_planner as planner;
 
 /// What a request to create a disk has left open.
 #[derive(Debug)]

@@ -149,7 +149,7 @@ pub(crate) struct Fleet {
     /// Each host's share of its rack's uplink, in bytes per second.
     pub grants: HashMap<HostName, u64>,
     /// Why the planner leaves a disk where it is.
-    pub waiting: HashMap<DiskId, crate::planner::Wait>,
+    pub waiting: HashMap<DiskId, tidewater_planner::Wait>,
     pub obstacles: obstacles::Obstacles,
     /// The disks that need a new standby, and have not been given one yet.
     pub unprotected: HashMap<DiskId, Unprotected>,

@@ -7,8 +7,8 @@ use crate::cluster::Cluster;
 use crate::fleet::Seconds;
 use crate::hosts;
 use crate::placement::{Ailment, Unfit};
-use crate::planner::DriveKey;
 use crate::store::Catalog;
+use tidewater_planner::DriveKey;
 
 /// A host that was given no `--uplink` is taken to have at least a gigabit.
 const LINK_MIN: u64 = 125_000_000;

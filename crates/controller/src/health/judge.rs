@@ -14,7 +14,7 @@ use tidewater_ownership::HostName;
 use super::peers::{DrivePeers, Flow, PathPeers, Sign};
 use super::rule::{self, Case, Common, Company, Evidence};
 use crate::fleet::{Seconds, UP_SECONDS};
-use crate::planner::DriveKey;
+use tidewater_planner::DriveKey;
 
 /// What the judge must know of the hosts' places.
 pub(crate) trait Network {

@@ -8,9 +8,9 @@ use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 use crate::placement::{self, Unfit};
-use crate::planner::{self, Purpose};
 use crate::reading::ITEMS_PER_HOLD;
 use crate::{capacity, checks, reconciler};
+use tidewater_planner::{self as planner, Purpose};
 
 /// How long to wait for the owner's next report. Hosts report every second.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);

@@ -11,8 +11,8 @@ use super::reply::{Reply, Routes, Shared, after, page};
 use crate::changes::{GIVE_UP_SECONDS, make_way_for, new_move};
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
-use crate::planner::Purpose;
 use crate::{checks, disks, intents, moves};
+use tidewater_planner::Purpose;
 
 pub(super) fn routes() -> Routes {
     Routes::new()

@@ -21,8 +21,8 @@ use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::disks;
 use crate::failure::{ApiError, ApiResult};
-use crate::planner::Purpose;
 use crate::store::{RegistryUpdate, Versioned};
+use tidewater_planner::Purpose;
 
 /// Whether the method and the path allow a request. A change must also pass [`authorize`].
 pub(super) fn allows(role: Role, name: &str, method: &Method, path: &[&str]) -> bool {

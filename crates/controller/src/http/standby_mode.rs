@@ -11,8 +11,8 @@ use super::openstack::revise_despite_move;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::ApiError;
-use crate::planner::Purpose;
 use crate::{disks, standbys};
+use tidewater_planner::Purpose;
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(set_standby_mode))

@@ -15,10 +15,10 @@ use super::reply::{Reply, Routes, Shared};
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
-use crate::planner::Purpose;
 use crate::standbys::{self, OWNER_TIMEOUT, PromotionObstacle};
 use crate::store::{LostStandby, RegistryUpdate, Versioned};
 use crate::{checks, disks, placement};
+use tidewater_planner::Purpose;
 
 pub(super) fn routes() -> Routes {
     Routes::new()

@@ -4,8 +4,8 @@ use tidewater_api::EvacuationState;
 use tidewater_ownership::{DiskRecord, HostName, Move};
 
 use crate::cluster::Cluster;
-use crate::planner::{Claim, OrderKind, Stake, steering};
 use crate::store::{Intent, Producer, Wish};
+use tidewater_planner::{Claim, OrderKind, Stake, steering};
 
 /// The claim of `intent` to something of which it has no move. `to` is the only host that this may go to.
 pub(super) fn claim(cluster: &Cluster, intent: &Intent, to: Option<&HostName>) -> Claim {

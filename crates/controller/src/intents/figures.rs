@@ -7,9 +7,9 @@ use super::goal::own_move;
 use super::progress::RemainingWork;
 use crate::cluster::Cluster;
 use crate::fleet::{FRESH_SECONDS, Seconds};
-use crate::planner::{self, Disk, MoveStage, Sites};
 use crate::store::{Intent, Versioned};
 use crate::{moves, reconciler};
+use tidewater_planner::{self as planner, Disk, MoveStage, Sites};
 
 /// How fast an owner compares one disk with its standby, if the drives keep up. That was measured for
 /// `journal/bugs/finding-23-promotion-of-a-damaged-standby.md`.

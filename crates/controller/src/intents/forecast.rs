@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use tidewater_ownership::DiskId;
 
-use crate::planner::{self, Disk, MachineWait, NoPlace, Plan, Sites, StandbyPlacer, Wait};
 use crate::reconciler::PlannerInput;
+use tidewater_planner::{
+    self as planner, Disk, MachineWait, NoPlace, Plan, Sites, StandbyPlacer, Wait,
+};
 
 /// The planner's first round for a proposed evacuation, together with those that are under way.
 pub(crate) struct Forecast {

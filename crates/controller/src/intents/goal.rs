@@ -10,9 +10,9 @@ use super::claims::{claim, gives_way, stake};
 use super::demand::{Demand, Target, concerning, covers, demand, must_stay};
 use super::homes::{home, standbys_host};
 use crate::cluster::Cluster;
-use crate::planner::{Claim, Stake, steering};
 use crate::standbys::mending;
 use crate::store::{Avoid, Group, Intent, Versioned};
+use tidewater_planner::{Claim, Stake, steering};
 
 /// Where a group should be.
 #[derive(Debug)]

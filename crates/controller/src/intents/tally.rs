@@ -14,9 +14,9 @@ use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::fleet::Seconds;
 use crate::moves::{bottleneck, show_move};
-use crate::planner::{self, Disk, Sites};
 use crate::reading::{ITEMS_PER_HOLD, lengthy};
 use crate::store::{Group, Intent, Versioned};
+use tidewater_planner::{self as planner, Disk, Sites};
 
 /// The sums over all of an intent's groups. The fields without a comment are those of [`tidewater_api::Evacuation`].
 #[derive(Debug, Default)]

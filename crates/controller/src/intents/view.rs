@@ -13,9 +13,9 @@ use crate::changes::new_move;
 use crate::cluster::Cluster;
 use crate::hosts::unsafe_reasons;
 use crate::moves::{self, bottleneck, show_move};
-use crate::planner::{self, Step, Wait};
 use crate::store::{Intent, MoveEntry, Versioned};
 use crate::{capacity, standbys, vms};
+use tidewater_planner::{self as planner, Step, Wait};
 
 /// The latest move that the evacuation has made of each disk, unless that was withdrawn.
 fn latest_moves<'a>(

@@ -6,10 +6,10 @@ use tidewater_ownership::{Change, DiskRecord, HostName, Move};
 use super::state::is_copied;
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
-use crate::planner::{self, Purpose};
 use crate::reconciler::{planner_disk, sites};
 use crate::store::{Intent, RegistryUpdate, Versioned, Wish};
 use crate::{disks, health, intents, placement, vms};
+use tidewater_planner::{self as planner, Purpose};
 
 /// The update that redirects the move of one disk.
 pub(crate) fn redirect_move(

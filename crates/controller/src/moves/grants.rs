@@ -8,8 +8,8 @@ use tidewater_api::agent::RackGrant;
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Move};
 
 use crate::cluster::Cluster;
-use crate::planner::{Demand, IDLE_GRANT_DIVISOR, share_uplink};
 use crate::{moves, standbys};
+use tidewater_planner::{Demand, IDLE_GRANT_DIVISOR, share_uplink};
 
 /// An idle forwarded guest keeps this small part of the cap, so that its next burst need not wait
 /// for a new grant. Forty such hosts in a rack cost its moves 4%.

@@ -10,9 +10,9 @@ use tidewater_ownership::{DiskRecord, MoveStats};
 
 use crate::cluster::Cluster;
 use crate::fleet::{FRESH_SECONDS, Seconds};
-use crate::planner::Wait;
 use crate::standbys;
 use crate::store::MoveEntry;
+use tidewater_planner::Wait;
 
 /// Whether this leader knows the statistics of the record's move, because it admitted the move or
 /// the source has reported on it. A source that has just restarted does not report the move yet.

@@ -9,8 +9,8 @@ use super::comparison;
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
 use crate::moves;
-use crate::planner::Wait;
 use crate::store::MoveEntry;
+use tidewater_planner::Wait;
 
 /// A shorter silence is not shown. A new stream that waits for the link counts as silent for its
 /// first 1.5 s, so this must be longer than that.

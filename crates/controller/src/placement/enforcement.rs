@@ -7,11 +7,11 @@ use tidewater_api::AlertKind;
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
 
 use super::facts::{hosts_of, members, rules_of};
-use super::rule::{Member, Needs, Seat, Unfit, keeps_rules};
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::monitoring::Firing;
 use crate::store::RegistryUpdate;
+use tidewater_planner::{Member, Needs, Seat, Unfit, keeps_rules};
 
 /// The answer to an operator who has named a `host` that may not take the disk or VM of this `name`.
 pub(crate) fn refusal(name: impl Display, host: &HostName, why: &Unfit) -> ApiError {

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use tidewater_api::libvirt::{Domain, Prerequisite};
 use tidewater_ownership::{DiskRecord, HostName};
 
-use super::rule::{Compute, MachineNeeds, Member, Needs, Share, Traits};
 use crate::cluster::Cluster;
-use crate::planner::Wants;
 use crate::store::VmEntry;
 use crate::{health, nova};
+use tidewater_planner::Wants;
+use tidewater_planner::{Compute, MachineNeeds, Member, Needs, Share, Traits};
 
 pub(crate) fn traits(cluster: &Cluster, host: &HostName) -> Traits {
     let entry = cluster.catalog.hosts.get(host);

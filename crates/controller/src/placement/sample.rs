@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use tidewater_ownership::HostName;
 
-use super::rule::{Seat, keeps_rules};
 use crate::cluster::Cluster;
-use crate::planner::{Disk, NoPlace, Purpose, Sites, Wants};
 use crate::reconciler::sites;
+use tidewater_planner::{Disk, NoPlace, Purpose, Sites, Wants};
+use tidewater_planner::{Seat, keeps_rules};
 
 /// A fleet of up to this many hosts is looked at whole. The best of so many is nearly always among the best 5%.
 const SAMPLE_HOSTS: usize = 64;
@@ -117,7 +117,7 @@ mod tests {
 
     use super::*;
     use crate::cluster::State;
-    use crate::planner::place_new;
+    use tidewater_planner::place_new;
 
     /// 10,000 hosts, of which only `h7` has a label, and only `h8` can hold a large file.
     fn fleet() -> State {

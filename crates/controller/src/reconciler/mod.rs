@@ -5,7 +5,7 @@
 //! 2. `step` gives the next change for one of those, or the reason to wait. `stepping` commits the changes, and
 //!    sets a deadline for whatever waits. What is at rest is not looked at again, except by the slow `sweep`.
 //! 3. A new copy needs a host and a link, for which groups compete. So `planning` gives the goals that are not
-//!    fulfilled to the [planner](crate::planner) together (`round`, `planner_input`). That can take long, and has a
+//!    fulfilled to the [planner](tidewater_planner) together (`round`, `planner_input`). That can take long, and has a
 //!    task of its own.
 //!
 //! Nothing depends on the request that stated an intent, so a controller that dies leaves nothing half done.

@@ -1,4 +1,4 @@
-//! Translates the cluster into the plain data that the [`planner`](crate::planner) works on. The
+//! Translates the cluster into the plain data that the [`planner`](tidewater_planner) works on. The
 //! planner calls a host a *site*.
 
 use tidewater_api::MoveState;
@@ -7,9 +7,9 @@ use tidewater_ownership::{DiskRecord, HostName};
 
 use crate::cluster::Cluster;
 use crate::placement;
-use crate::planner::{Disk, Job, MoveStage, Site, Sites};
 use crate::store::Intent;
 use crate::{capacity, moves, standbys, vms};
+use tidewater_planner::{Disk, Job, MoveStage, Site, Sites};
 
 /// The planner's view of `hosts`, including whether they are being evacuated.
 pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostName>) -> Sites {

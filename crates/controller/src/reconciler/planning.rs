@@ -16,14 +16,15 @@ use crate::failure::{ApiError, ApiResult};
 use crate::fleet::FRESH_SECONDS;
 use crate::intents::Forecast;
 use crate::placement::sample_for_round;
-use crate::planner::{
-    self, Decision, Departure, Machine, MachineWait, Plan, Sites, StandbyPlacer, Step, Wait,
-};
 use crate::reading::lengthy;
 use crate::reconciler::bare_sites;
 use crate::standbys::{self, mending};
 use crate::store::{Intent, RegistryUpdate};
 use crate::vms::start_migration;
+use tidewater_planner::{
+    self as planner, Decision, Departure, Machine, MachineWait, Plan, Sites, StandbyPlacer, Step,
+    Wait,
+};
 
 /// How often a request redoes what has conflicted, before it leaves that to the loops.
 const TRIES_PER_REQUEST: usize = 3;
@@ -45,7 +46,7 @@ struct Planned {
 struct Outcome {
     updates: Vec<RegistryUpdate>,
     /// Why each disk waits.
-    waiting: HashMap<DiskId, crate::planner::Wait>,
+    waiting: HashMap<DiskId, tidewater_planner::Wait>,
     /// The same for those that have met an obstacle.
     blocked: HashMap<DiskId, String>,
     waiting_machines: HashMap<String, String>,

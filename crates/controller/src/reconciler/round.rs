@@ -12,9 +12,9 @@ use crate::disks;
 use crate::failure::{ApiError, ApiResult};
 use crate::intents::{self, Aim, DiskGoal, Fate};
 use crate::moves::comparison;
-use crate::planner::{Decision, Disk, Order, Sites, Step};
 use crate::store::{Group, Intent, RegistryUpdate, Versioned};
 use crate::vms::MachineInput;
+use tidewater_planner::{Decision, Disk, Order, Sites, Step};
 
 /// The input of one round of planning.
 #[derive(Debug, Default)]

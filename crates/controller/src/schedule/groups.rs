@@ -10,9 +10,9 @@ use super::survey::{Context, signed};
 use crate::cluster::Cluster;
 use crate::fleet::FRESH_SECONDS;
 use crate::placement::{self, Needs};
-use crate::planner::Need;
 use crate::store::{Group, Intent, Producer};
 use crate::{capacity, moves, standbys};
+use tidewater_planner::Need;
 
 /// What is known of a group, beside what the scheduler is told.
 #[derive(Debug)]

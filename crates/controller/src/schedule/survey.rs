@@ -11,8 +11,8 @@ use crate::capacity;
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::placement::{self, Compute, Traits};
-use crate::planner::{ASSUMED_UPLINK, Ledger};
 use crate::store::Group;
+use tidewater_planner::{ASSUMED_UPLINK, Ledger};
 
 /// The scheduler's input, and what its indices stand for.
 #[derive(Debug, Default)]

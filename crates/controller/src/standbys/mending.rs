@@ -23,10 +23,10 @@ use crate::cluster::Cluster;
 use crate::disks::{Flaw, flaws, revise_within};
 use crate::failure::ApiResult;
 use crate::fleet::Seconds;
-use crate::planner::{Disk, StandbyPlacer};
 use crate::reconciler::planner_disk;
 use crate::store::{RegistryUpdate, Versioned};
 use crate::{health, standbys};
+use tidewater_planner::{Disk, StandbyPlacer};
 
 /// A host that is seeding this many standbys starts no more. It sends them one after another, as bulk
 /// copies within its link's budget, so two keep that link busy. The others get their hosts later, when

@@ -4,9 +4,9 @@ use jiff::{SignedDuration, Timestamp};
 
 use crate::cluster::Cluster;
 use crate::intents::Aim;
-use crate::planner::{Disk, Machine, Transit};
 use crate::store::VmEntry;
 use crate::{nova, placement, reconciler, vms};
+use tidewater_planner::{Disk, Machine, Transit};
 
 /// A failed migration is tried again after this long. The delay doubles with each further failure, up to
 /// [`RETRY_DELAY_MAX`]. Both are judgements.

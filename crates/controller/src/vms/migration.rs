@@ -15,9 +15,9 @@ use super::verdict::{Evidence, Seen, Verdict};
 use super::{detach, has_guest, revise_each, store};
 use crate::changes::random_id;
 use crate::cluster::Cluster;
-use crate::planner::Transit;
 use crate::store::{Failure, Intent, Migration, RegistryUpdate, Settling, Stage, VmEntry};
 use crate::{clock, intents, vms};
+use tidewater_planner::Transit;
 
 /// A destination that has no domain this long after a migration began is taken to get none. That matters
 /// only if the source cannot tell. It outlasts the destination's hook.

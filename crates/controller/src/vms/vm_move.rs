@@ -16,11 +16,11 @@ use crate::cluster::Cluster;
 use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
 use crate::placement::{self, Seat, Unfit};
-use crate::planner::{self, Disk};
 use crate::reconciler::{planner_disk, sites};
 use crate::standbys::{self, active_replacement};
 use crate::store::{Group, Intent, Producer, Put, RegistryUpdate, VmEntry, Wish};
 use crate::{intents, vms};
+use tidewater_planner::{self as planner, Disk};
 
 /// Checks that `to` can take the whole VM or, without `to`, chooses a host that can.
 pub(crate) fn choose_host(

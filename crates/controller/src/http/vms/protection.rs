@@ -12,7 +12,8 @@ use crate::http::destination;
 use crate::http::reply::{Reply, Shared};
 use crate::placement::{self, Unfit};
 use crate::store::Versioned;
-use crate::{checks, planner, reconciler, standbys, vms};
+use crate::{checks, reconciler, standbys, vms};
+use tidewater_planner as planner;
 
 /// Gives every disk of the VM a standby on one host, and has those keep a point in common. Repeating the
 /// request adds the disks that the VM has gained, or moves the standbys to another host.

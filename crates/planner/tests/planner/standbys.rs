@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_controller::planner::{
-    Disk, MoveStage, Site, Sites, Step, bytes_left, plan, seconds_left,
-};
+use tidewater_planner::{Disk, MoveStage, Site, Sites, Step, bytes_left, plan, seconds_left};
 
 use crate::{LINK, TERABYTE, disks, host, sites};
 

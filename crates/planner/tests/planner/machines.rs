@@ -1,7 +1,7 @@
 //! The machines of VMs: where they fit, when they migrate, and how they share links.
 
-use tidewater_controller::placement::{Compute, MachineNeeds, Needs, Share};
-use tidewater_controller::planner::{
+use tidewater_planner::{Compute, MachineNeeds, Needs, Share};
+use tidewater_planner::{
     Departure, Disk, Machine, MachineWait, MoveStage, Order, Sites, Step, Wait, Wants, plan,
     plan_migrations,
 };

@@ -43,7 +43,7 @@ const GUESTS_SHARE_MAX: f64 = 0.5;
 /// A move without its peer for this long no longer counts as using the link.
 pub(super) const SILENT_SECONDS: f64 = 1.0;
 /// The bytes per second that the lookahead assumes for a host with no configured uplink.
-pub(crate) const ASSUMED_UPLINK: u64 = 1_000_000_000;
+pub const ASSUMED_UPLINK: u64 = 1_000_000_000;
 /// A destination takes no new source once this many of its senders are measured not to fill their
 /// links.
 const STARVED_SENDERS_MAX: usize = 2;

@@ -12,7 +12,7 @@ use tidewater_ownership::HostName;
 use super::fitness::{NoPlace, Wants};
 use super::model::{Disk, MoveStage, Order, Site, Sites};
 use super::placement::is_allowed;
-use crate::placement::{Seat, Unfit};
+use crate::rule::{Seat, Unfit};
 
 /// How many migrations a host sends at once, and how many it receives. With two, the link stays busy
 /// while one is being set up or finished. The value is a judgement.

@@ -1,7 +1,7 @@
 //! Hosts that have several drives.
 
-use tidewater_controller::planner::{Holding, Ledger, MoveStage, Need, Plan, Sites, plan};
 use tidewater_ownership::{DiskId, DriveId};
+use tidewater_planner::{Holding, Ledger, MoveStage, Need, Plan, Sites, plan};
 use tidewater_space::{Account, FillMax};
 
 use crate::{TERABYTE, disks, host, sites};

@@ -8,7 +8,7 @@ use tidewater_ownership::{DiskId, DriveId, HostName};
 
 use super::fitness::Wants;
 use super::ledger::{Ledger, Need};
-use crate::placement::{Compute, Presence, Traits};
+use crate::rule::{Compute, Presence, Traits};
 
 /// About how many bytes a flash device could have copied in the time that one write request takes.
 /// This is a guess (journal/admission.md).

@@ -11,8 +11,8 @@ mod rounds;
 mod slow_hosts;
 mod standbys;
 
-use tidewater_controller::planner::{Disk, Ledger, Order, Site, Sites};
 use tidewater_ownership::{DiskId, HostName};
+use tidewater_planner::{Disk, Ledger, Order, Site, Sites};
 use tidewater_space::{Account, FillMax};
 
 /// 25 Gb/s.

@@ -1,8 +1,6 @@
 //! Rounds of planning for evacuations that are prepared, and then started.
 
-use tidewater_controller::planner::{
-    Disk, Job, MoveStage, Order, Purpose, Sites, Step, place, plan,
-};
+use tidewater_planner::{Disk, Job, MoveStage, Order, Purpose, Sites, Step, place, plan};
 
 use crate::{LINK, TERABYTE, disks, host, sites};
 

@@ -1,4 +1,4 @@
-//! Asks the rule of [`placement`](crate::placement) about the planner's hosts and disks, and sums up its refusals.
+//! Asks the rule of `rule` about the planner's hosts and disks, and sums up its refusals.
 
 use std::fmt;
 
@@ -6,7 +6,7 @@ use tidewater_ownership::HostName;
 
 use super::model::{Disk, Site, Sites, Wait};
 use super::placement::Purpose;
-use crate::placement::{Candidate, Member, Needs, Seat, Unfit, may_take};
+use crate::rule::{Candidate, Member, Needs, Seat, Unfit, may_take};
 
 /// What a disk or a machine asks of a host, and where its VM's group was when the planner's input was taken.
 #[derive(Clone, Debug, Default)]

@@ -15,7 +15,7 @@ use super::admission::{ASSUMED_UPLINK, AllLinks};
 use super::fitness::NoPlace;
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
 use super::placement::{Purpose, is_allowed, place_together, sample_size};
-use crate::placement::Unfit;
+use crate::rule::Unfit;
 
 /// The planner's moves have ranks from here on, so an operator's own moves go first.
 const FIRST_RANK: u64 = 1 << 62;

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_controller::planner::{Disk, MoveStage, Sites, plan};
 use tidewater_ownership::HostName;
+use tidewater_planner::{Disk, MoveStage, Sites, plan};
 
 use crate::{disks, sites};
 

@@ -1,6 +1,6 @@
 //! What the planner makes of whole evacuations. `--nocapture` prints the figures.
 
-use tidewater_controller::planner::seconds_left;
+use tidewater_planner::seconds_left;
 
 use crate::fluid::Policy::{AllAtOnce, OneAtATime, Planner};
 use crate::fluid::{Fleet, Outcome};

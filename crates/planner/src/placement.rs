@@ -9,7 +9,7 @@ use tidewater_ownership::HostName;
 
 use super::fitness::{NoPlace, Wants};
 use super::model::{Disk, Site, Sites};
-use crate::placement::{Candidate, Seat, Unfit};
+use crate::rule::{Candidate, Seat, Unfit};
 
 /// The search ends once this many faultless hosts have been compared, so that its cost does not
 /// grow with the fleet. The number is a judgement.

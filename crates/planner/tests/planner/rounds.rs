@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_controller::planner::{
-    Disk, Job, MoveStage, NoPlace, Purpose, Sites, Step, Wait, place, plan,
-};
+use tidewater_planner::{Disk, Job, MoveStage, NoPlace, Purpose, Sites, Step, Wait, place, plan};
 
 use crate::{LINK, TERABYTE, disks, host, sites};
 

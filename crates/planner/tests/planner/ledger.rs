@@ -1,7 +1,7 @@
 //! What fits on a host.
 
-use tidewater_controller::planner::{Holding, Ledger, Need, plan};
 use tidewater_ownership::{DiskId, DriveId};
+use tidewater_planner::{Holding, Ledger, Need, plan};
 use tidewater_space::{Account, FillMax, copy_bytes};
 
 use crate::{TERABYTE, disks, host, sites, space};

@@ -1,7 +1,7 @@
 //! Moves and new standbys whose hosts turn out to be slow.
 
-use tidewater_controller::placement::Ailment;
-use tidewater_controller::planner::{Disk, Purpose, Sites, StandbyPlacer, place, plan};
+use tidewater_planner::Ailment;
+use tidewater_planner::{Disk, Purpose, Sites, StandbyPlacer, place, plan};
 
 use crate::{disks, host, sites};
 

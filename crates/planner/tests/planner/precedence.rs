@@ -1,7 +1,7 @@
 //! Every pair of orders, in every state, from one table.
 
-use tidewater_controller::planner::OrderKind::{self, *};
-use tidewater_controller::planner::{Claim, Stake, steering};
+use tidewater_planner::OrderKind::{self, *};
+use tidewater_planner::{Claim, Stake, steering};
 
 /// Each order that can want a disk, and whether it is paused or waits for a host.
 const ORDERS: [(OrderKind, bool); 11] = [
