@@ -11,8 +11,8 @@ use tidewater_ownership::{Access, Requester, Sequence};
 use tidewater_waits::Cause;
 use tokio::sync::MutexGuard;
 
-use crate::checksums::is_mismatch;
 use crate::gate::GatePermit;
+use crate::storage::is_mismatch;
 use crate::storage::{block_on, is_out_of_space, on_blocking_thread};
 use crate::sync_ack::{Asker, StandbyProgress};
 use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};

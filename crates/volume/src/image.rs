@@ -22,12 +22,13 @@ use tidewater_ownership::Validity;
 pub(crate) use self::bad_sectors::TRIAL_FILE;
 use self::failed_reads::FailedReads;
 pub(crate) use self::write_depth::WriteDepth;
-use crate::checksums::{Checksums, Intent, is_mismatch};
+use crate::checksums::{Checksums, Intent};
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::extents::extents;
 use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
+use crate::storage::is_mismatch;
 use crate::storage::{
     Access, Allocation, File, FlushWatcher, Operation, Reservation, Reserve, Word, block_on,
     data_in, file_clock, is_media_error, is_out_of_space, may_have_lost_writes, unblock,

@@ -46,7 +46,7 @@ mod unreadable;
 mod volume;
 mod write_op;
 
-pub use checksums::{CHECKSUM_FILES, Checksums, is_mismatch};
+pub use checksums::{CHECKSUM_FILES, Checksums};
 pub use differences::DifferencesFile;
 pub use drive_queue::{
     CopyQueue, DriveGuest, DriveQueue, DriveUsage, GuestRequest, GuestUsage, LaneQueue, SlowRoom,
@@ -60,12 +60,12 @@ pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, EarlyWrites, PointKeeper, READERS_BYTES_MAX, ReaderBudget, Replica,
-    SnapshotReader, StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
+    CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
+    StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
 };
 pub use salvage::{LentSalvage, Salvage};
-pub use state::{COUNT_MAX, Checkpoint, IDENTITY_FILE, Identity, RecoveryPoint, STATE_FILE};
-pub use storage::{block_on, unblock};
+pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint, STATE_FILE};
+pub use storage::{IDENTITY_FILE, PointKeeper, block_on, is_mismatch, unblock};
 pub use sync_ack::{StandbyLine, StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
 pub use tracking::{

@@ -16,10 +16,9 @@ use crate::doubt::DoubtFile;
 use crate::error::{Corruption, VolumeError};
 use crate::fingerprint::Caches;
 use crate::image_stamp::ImageStamp;
+pub(crate) use crate::storage::IDENTITY_FILE;
 use crate::storage::{Directory, Slot, Witness, Word, reuse_or_create};
 
-/// The file that makes a directory a copy. It is written once the image is complete.
-pub const IDENTITY_FILE: &str = "identity";
 /// The name of the file that holds the copy's state.
 pub const STATE_FILE: &str = "state";
 /// An empty file which says that [`Cache::Lost`] could not be stored in the state file, or has yet to be.

@@ -17,7 +17,7 @@ use super::sums::{SumsChange, by_page, pages_of};
 use super::table::{self, PAGE_BLOCKS, Page, UNKNOWN, sums_of};
 use crate::log::frame::zeroes;
 use crate::storage::{
-    Access, Completion, File, Operation, UnsyncedWrites, Witness, block_on, is_blocking,
+    Access, Completion, File, Mismatch, Operation, UnsyncedWrites, Witness, block_on, is_blocking,
     is_media_error, is_out_of_space, on_blocking_thread, unblock,
 };
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, pieces, within};
@@ -31,18 +31,6 @@ struct Edge {
     old: Buffer,
     /// The checksum that the block had, unless it is a bad sector.
     found: Option<u32>,
-}
-
-/// The error of a read that has met a damaged block. It counts as a bad sector, and a controller knows a
-/// drive's errors by the system's words.
-#[derive(Debug, thiserror::Error)]
-#[error("a block of the image fails its checksum (Input/output error)")]
-struct Mismatch;
-
-/// Whether `error` says that a block has failed its checksum, or a drive's own integrity check.
-pub fn is_mismatch(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(libc::EILSEQ)
-        || error.get_ref().is_some_and(|it| it.is::<Mismatch>())
 }
 
 /// Starts `work` on a thread of its own. A pool's threads might all be waiting for it.

@@ -36,7 +36,6 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use tidewater_ownership::DiskName;
 
-pub use self::file::is_mismatch;
 use self::log::{Log, Settlement, SumsEntry};
 pub(crate) use self::state::Intent;
 use self::state::State;

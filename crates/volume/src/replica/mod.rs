@@ -28,8 +28,6 @@ mod tail;
 
 pub use change_log::StandbyChanges;
 pub use group::{CommonPoint, StandbyGroup};
-pub use patience::PointKeeper;
-pub(crate) use patience::UnreadableTimes;
 pub use pins::pin_files;
 pub(crate) use pins::remove_pins;
 pub use reader_budget::{READERS_BYTES_MAX, ReaderBudget};

@@ -4,39 +4,21 @@
 //! the disk. A cable or a controller that fails some reads for a few seconds looks the same at first. So such an
 //! error counts as damage only once it has lasted. Until then the step fails, is reported, and is tried again.
 //!
-//! No time proves that a fault will not end. So the recovery point also stays until a [`PointKeeper`] lets it go.
+//! No time proves that a fault will not end. So the recovery point also stays until a [`PointKeeper`](crate::PointKeeper)
+//! lets it go.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tidewater_ownership::CopyId;
 
 use crate::error::{Corruption, VolumeError};
-use crate::storage::Directory;
+use crate::storage::{Directory, FailedTries};
 
 /// The drive may have been sound between two tries, so each pause counts for at most one of this many shares of
 /// the time that makes a bad sector. The agent's own retries are more frequent than that.
 const PAUSES_MIN: u32 = 5;
-
-/// How long each copy on a file system has been held up by an unreadable block, and when it last tried. It is
-/// kept outside the copies, because such a block can also keep one from being opened.
-pub(crate) type UnreadableTimes = Mutex<HashMap<CopyId, FailedTries>>;
-
-#[derive(Debug)]
-pub(crate) struct FailedTries {
-    lasted: Duration,
-    last_at: Instant,
-    ran_out_at: Option<Instant>,
-}
-
-/// Whoever knows what else is left of the disks on one file system.
-pub trait PointKeeper: std::fmt::Debug + Send + Sync {
-    /// Whether `copy`, whose recovery point has counted as unreadable `since` then, may give that up. This never waits.
-    fn may_give_up(&self, copy: CopyId, since: Instant) -> bool;
-}
 
 /// Decides whether one copy's unreadable blocks are damage.
 #[derive(Clone, Debug)]

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use tidewater_device::Buffer;
 
 use super::{Directory, File, Operation, block_on};
-use crate::checksums::is_mismatch;
 use crate::units::{BLOCK_BYTES, BlockRange, in_memory, overlap, within};
 
 /// A block counts as a bad sector if the block this far before or after it can be read. The value is a
@@ -22,6 +21,18 @@ const LOGS_SET_ASIDE_MAX: u64 = 16;
 /// The same for files of a few blocks. Each block that is moved out of an image may end up in one of them, so
 /// this is twice the most that one recovery moves.
 const SMALL_FILES_SET_ASIDE_MAX: u64 = 512;
+
+/// The error of a read that has met a damaged block. It counts as a bad sector, and a controller knows a
+/// drive's errors by the system's words.
+#[derive(Debug, thiserror::Error)]
+#[error("a block of the image fails its checksum (Input/output error)")]
+pub(crate) struct Mismatch;
+
+/// Whether `error` says that a block has failed its checksum, or a drive's own integrity check.
+pub fn is_mismatch(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EILSEQ)
+        || error.get_ref().is_some_and(|it| it.is::<Mismatch>())
+}
 
 /// Whether `error` says that the device or the file system cannot read or write some blocks. Direct I/O
 /// passes on the kind of failure that the drive has named.

@@ -11,6 +11,7 @@
 mod bad_sectors;
 mod catch_ups;
 mod drive_cache;
+mod failed_tries;
 mod limits;
 mod local;
 mod memory;
@@ -37,12 +38,15 @@ use tidewater_ownership::DiskId;
 use crate::error::VolumeError;
 use crate::units::{BLOCK_BYTES, ByteRange};
 
+pub use bad_sectors::is_mismatch;
 pub(crate) use bad_sectors::{
-    is_media_error, read_around, read_each_block, set_aside_if_bad, set_log_aside_if_bad,
+    Mismatch, is_media_error, read_around, read_each_block, set_aside_if_bad, set_log_aside_if_bad,
 };
 pub(crate) use catch_ups::Place;
 pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
 pub(crate) use drive_cache::{Flush, FlushWatcher};
+pub(crate) use failed_tries::FailedTries;
+pub use failed_tries::PointKeeper;
 pub use limits::Limits;
 pub(crate) use local::HOLE_MAP_FILE;
 pub use local::{DriveWork, ImportedFile, LocalDirectory, OtherUsers, WorkCounter, sync_plain};
@@ -62,6 +66,9 @@ pub(crate) use slot::LazySlot;
 pub use slot::Slot;
 pub use witness::Witness;
 pub(crate) use witness::{Word, file_clock};
+
+/// The file that makes a directory a copy. It is written once the image is complete.
+pub const IDENTITY_FILE: &str = "identity";
 
 /// Without a map of a file's extents, a range up to this long is searched for holes block by block.
 /// It covers any data that a standby is sent in one write, and takes 256 quick system calls at most.

@@ -8,11 +8,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::{Mutex, ReentrantMutex};
 
 use super::catch_ups::CrowdedCatchUps;
+use super::failed_tries::{PointKeeper, UnreadableTimes};
 use super::local::{SPARE_BYTES, Spares};
 use super::overwritten::OverwrittenOnDrive;
 use super::{Allocation, Directory, File, Limits, Metadata, is_out_of_space};
 use crate::error::VolumeError;
-use crate::replica::{PointKeeper, UnreadableTimes};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
 
 /// The name of the reserve's file, in the directory that is given to [`Reserve::open`].

@@ -13,8 +13,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use super::{LocalDirectory, drives, probe};
-use crate::state::IDENTITY_FILE;
-use crate::storage::{Memory, Piece};
+use crate::storage::{IDENTITY_FILE, Memory, Piece};
 
 /// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
