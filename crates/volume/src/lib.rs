@@ -17,12 +17,10 @@
 mod attachments;
 mod checksums;
 pub mod crash;
-mod data_hash;
 mod differences;
 mod doubt;
 mod drive_queue;
 mod eager_flush;
-mod error;
 mod extents;
 mod fingerprint;
 mod gate;
@@ -38,13 +36,12 @@ mod notes;
 mod replica;
 mod salvage;
 mod state;
-pub mod storage;
 mod sync_ack;
 mod tracking;
-mod units;
 mod unreadable;
 mod volume;
-mod write_op;
+
+use tidewater_storage::{data_hash, error, units, write_op};
 
 pub use checksums::{CHECKSUM_FILES, Checksums};
 pub use differences::DifferencesFile;
@@ -68,6 +65,7 @@ pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint, STATE_FILE};
 pub use storage::{IDENTITY_FILE, PointKeeper, block_on, is_mismatch, unblock};
 pub use sync_ack::{StandbyLine, StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
+pub use tidewater_storage as storage;
 pub use tracking::{
     Backlog, Backpressure, CopyBatch, Front, PeerTracker, ReceivedAhead, ResumeState, SentAhead,
     Staged, Tracker, TrackerTask, take_cut,
