@@ -91,6 +91,8 @@ pub(crate) struct Controller {
     /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
     pub followers: Followers,
+    /// The last agent of a version that is no longer supported to have called, and when it did.
+    pub old_caller: Mutex<Option<(String, Instant)>>,
     pub stranded_hosts: StrandedHosts,
     /// Set by the registry watch once it has found that this version must not use the registry.
     pub incompatible: watch::Sender<Option<Incompatible>>,
@@ -233,6 +235,7 @@ impl Controller {
             postdated: Default::default(),
             leader: watch::Sender::new(Leader::Unknown),
             followers: Followers::default(),
+            old_caller: Mutex::default(),
             stranded_hosts: StrandedHosts::default(),
             incompatible: watch::Sender::new(None),
             order_watchers: OrderWatchers::default(),

@@ -10,6 +10,8 @@
 //!    ([`Version::admit`]). An operator raises it once every daemon has been upgraded. Until then no
 //!    daemon stores anything that only the next version understands.
 //!
+//! A cluster that is stopped needs neither rule, and may be as old as [`Version::FIRST_STORED`].
+//!
 //! CONTRIBUTING.md says how to change a format.
 
 use std::fmt;
@@ -43,8 +45,10 @@ pub enum Mismatch {
     /// One version is older than [`Version::FIRST`].
     #[error(
         "This build works with no version before {0}. Run version {0} everywhere first, and then \
-         `tidewater upgrade finish`",
-        Version::FIRST
+         `tidewater upgrade finish`. A cluster of version {1} or later may instead be stopped, and be started \
+         under this build on every machine",
+        Version::FIRST,
+        Version::FIRST_STORED
     )]
     Unsupported,
     /// One version is so old that no release can upgrade it.
@@ -84,6 +88,9 @@ impl Version {
     /// The first version that works with any other.
     const FIRST_UPGRADABLE: Self = Self(8);
 
+    /// The oldest version whose registry this build reads.
+    pub const FIRST_STORED: Self = Self(9);
+
     /// The oldest version that works with this build.
     pub const FIRST: Self = Self(11);
 
@@ -94,6 +101,11 @@ impl Version {
     #[must_use]
     pub const fn next(self) -> Self {
         Self(self.0.saturating_add(1))
+    }
+
+    /// Whether a cluster of this version can start under this build, although its daemons cannot run beside it.
+    pub fn needs_a_stop(self) -> bool {
+        (Self::FIRST_STORED..Self::FIRST).contains(&self)
     }
 
     /// Returns the version that two programs speak with each other. Both reach the same result, so

@@ -65,6 +65,7 @@ pub(super) async fn admit(
 ) -> ApiResult<Response> {
     let (mut parts, body) = request.into_parts();
     let mut caller = authorize(&parts)?;
+    super::upgrades::note_old_agent(&controller, &parts)?;
     let is_change = access::is_operator_change(&parts.method, parts.uri.path());
     // A refusal promises that no try took effect. One that comes before the stored result is read cannot.
     let early = |refusal: ApiError, caller: &Caller| match is_change && caller.is_retry {

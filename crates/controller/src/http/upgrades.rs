@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
+use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Extension, Json};
 use tidewater_api::wire::VERSION_HEADER;
 use tidewater_api::{FinishUpgrade, Upgrade};
+use tidewater_ownership::HostName;
 use tidewater_transport::Role;
 use tidewater_version::Version;
+use tokio::time::Instant;
 use utoipa_axum::routes;
 
 use super::access;
@@ -28,6 +31,25 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(show_upgrade))
         .routes(routes!(finish_upgrade))
+}
+
+/// Notes a request from an agent of a version that is no longer supported. While the registry is not loaded, this refuses it
+/// at once, so that the agent's next request soon shows whether it still runs.
+pub(super) fn note_old_agent(controller: &Controller, request: &Parts) -> ApiResult<()> {
+    let header = request.headers.get(VERSION_HEADER);
+    let version = header.and_then(|it| it.to_str().ok()?.parse().ok());
+    let host = access::reporting_host(&request.method, request.uri.path())
+        .filter(|_| version.is_some_and(|it| Version(it) < Version::FIRST));
+    let Some(Ok(host)) = host.map(str::parse::<HostName>) else {
+        return Ok(());
+    };
+    *controller.old_caller.lock() = Some((format!("the host {host}"), Instant::now()));
+    match *controller.cached_revision.borrow() {
+        Some(_) => Ok(()),
+        None => Err(ApiError::unavailable(
+            "this controller has a newer release, and waits until every old daemon has been stopped",
+        )),
+    }
 }
 
 /// The middleware that checks the version which a caller gives. A caller that gives none, such as a

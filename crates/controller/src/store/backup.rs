@@ -92,7 +92,7 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
     }
     let generation_key = Generation::key(Generation::ID);
     let json = entries.remove(&generation_key);
-    let decoded = json.map(|json| compatibility::decode(&generation_key, json.get().as_bytes()));
+    let decoded = json.map(|json| compatibility::decode_stored_generation(json.get().as_bytes()));
     let mut generation: Generation = match decoded {
         Some(Ok(generation)) => generation,
         Some(Err(DecodeError::Incompatible(why))) => return Err(RestoreError::Incompatible(why)),

@@ -56,6 +56,18 @@ pub(super) fn decode<T: Entry>(key: &str, json: &[u8]) -> Result<T, DecodeError>
     if T::PREFIX == Generation::PREFIX {
         check_cluster_version(json)?;
     }
+    decode_whole(key, json)
+}
+
+/// Like [`decode`] for a generation entry, but also takes that of a cluster which can be upgraded only while it is stopped.
+pub(super) fn decode_stored_generation(json: &[u8]) -> Result<Generation, DecodeError> {
+    if !cluster_version(json)?.needs_a_stop() {
+        check_cluster_version(json)?;
+    }
+    decode_whole(&Generation::key(Generation::ID), json)
+}
+
+fn decode_whole<T: Entry>(key: &str, json: &[u8]) -> Result<T, DecodeError> {
     let newer = |what| {
         let key = key.to_owned();
         Incompatible::Entry { key, what }.into()
@@ -78,14 +90,18 @@ pub(super) fn decode<T: Entry>(key: &str, json: &[u8]) -> Result<T, DecodeError>
     }
 }
 
-/// Reads only the version from a generation entry, whose other fields may differ in any way.
 fn check_cluster_version(generation: &[u8]) -> Result<(), DecodeError> {
+    let cluster = cluster_version(generation)?;
+    let admitted = cluster.admit(Version::CURRENT);
+    Ok(admitted.map_err(|why| Incompatible::Version { cluster, why })?)
+}
+
+/// Reads only the version from a generation entry, whose other fields may differ in any way.
+fn cluster_version(generation: &[u8]) -> serde_json::Result<Version> {
     #[derive(Deserialize)]
     struct AnyGeneration {
         #[serde(default)]
         format: Version,
     }
-    let cluster = serde_json::from_slice::<AnyGeneration>(generation)?.format;
-    let admitted = cluster.admit(Version::CURRENT);
-    Ok(admitted.map_err(|why| Incompatible::Version { cluster, why })?)
+    Ok(serde_json::from_slice::<AnyGeneration>(generation)?.format)
 }

@@ -161,6 +161,35 @@ impl Store {
         }
     }
 
+    /// Returns the registry's generation, if its cluster can be upgraded only while it is stopped.
+    pub(crate) async fn old_generation(&self) -> ApiResult<Option<Versioned<Generation>>> {
+        let entry = self.registry.get(&Generation::key(Generation::ID)).await?;
+        Ok(entry.and_then(|entry| {
+            // Loading the registry reports an entry that cannot be used.
+            let value = compatibility::decode_stored_generation(&entry.value).ok()?;
+            let version = entry.version;
+            (value.cluster_version.needs_a_stop()).then_some(Versioned { value, version })
+        }))
+    }
+
+    /// Gives the registry the version `to`, unless its `generation` has changed.
+    pub(crate) async fn raise(
+        &self,
+        generation: &Versioned<Generation>,
+        to: Version,
+    ) -> ApiResult<()> {
+        let from = generation.cluster_version;
+        let raised = Generation {
+            cluster_version: to,
+            ..generation.value.clone()
+        };
+        let note = format!("the version of the stopped cluster rises from {from} to {to}");
+        let mut edit =
+            (RegistryUpdate::new(Some(generation)).put(Generation::ID, &raised)).note(note);
+        edit.run = None;
+        self.commit(edit, "controller").await.map(drop)
+    }
+
     /// Makes sure that the registry has a generation, and that the generation began in the store's
     /// present run.
     pub(crate) async fn check_generation(&self) -> ApiResult<()> {

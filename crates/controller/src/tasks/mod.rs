@@ -10,6 +10,7 @@
 mod election;
 mod gc;
 mod ingest;
+mod old_registry;
 mod registry_watch;
 
 pub(crate) use election::await_resignation;
@@ -20,6 +21,7 @@ use crate::{failover, monitoring, moves, reconciler, roll_call, standbys};
 
 /// Runs all background tasks. It never returns, and dropping it stops them.
 pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
+    old_registry::take_over(controller).await;
     // These two run as tasks of their own, so that a long round of planning never delays the orders
     // that follow a compare-and-swap.
     let mut spawned = tokio::task::JoinSet::new();

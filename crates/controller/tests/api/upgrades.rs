@@ -23,8 +23,9 @@ on_both_registries!(
     only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again,
     an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_it,
     a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
-    a_registry_and_a_backup_of_version_9_are_refused_and_stay_as_they_are,
-    agents_of_versions_8_and_9_are_refused,
+    a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are,
+    an_old_registry_is_taken_over_only_once_no_old_daemon_is_heard,
+    agents_of_versions_before_11_are_refused,
     a_running_controller_stops_when_the_version_rises_past_it,
     a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored,
     a_caller_two_versions_away_and_an_unknown_option_are_refused,
@@ -258,13 +259,13 @@ async fn an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_i
     assert_eq!(standing.unwrap().cluster_version, Version::CURRENT);
 }
 
-async fn a_registry_and_a_backup_of_version_9_are_refused_and_stay_as_they_are(
+async fn a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are(
     mut cluster: Cluster,
 ) {
     cluster.create("db", "ash").await;
     let mut backup = cluster.backup().await;
     cluster.kill_controllers().await;
-    set_cluster_version(&cluster, Version(9)).await;
+    set_cluster_version(&cluster, Version(8)).await;
     let contents = async || {
         let entries = cluster.registry.list("").await.unwrap().entries.into_iter();
         let stored = entries.filter(|entry| entry.key.contains('/'));
@@ -276,7 +277,7 @@ async fn a_registry_and_a_backup_of_version_9_are_refused_and_stay_as_they_are(
     assert!(refusal.contains(advice), "{refusal}");
     assert_eq!(contents().await, before);
 
-    backup["entries"][GENERATION]["format"] = 9.into();
+    backup["entries"][GENERATION]["format"] = 8.into();
     let store = cluster.directory.path().join("restored");
     let json = serde_json::to_vec(&backup).unwrap();
     let restored =
@@ -285,13 +286,51 @@ async fn a_registry_and_a_backup_of_version_9_are_refused_and_stay_as_they_are(
     assert!(!store.exists());
 }
 
-async fn agents_of_versions_8_and_9_are_refused(cluster: Cluster) {
+async fn an_old_registry_is_taken_over_only_once_no_old_daemon_is_heard(mut cluster: Cluster) {
+    let disk = cluster.create("db", "ash").await;
+    cluster.kill_controllers().await;
+    set_cluster_version(&cluster, Version::FIRST_STORED).await;
+    let registry = cluster.registry.clone();
+    let old_leader = registry.campaign("an old controller");
+    old_leader.won().await;
+    let before = registry.get(GENERATION).await.unwrap().unwrap().version;
+    let report = cluster.request(Method::POST, "/v1/agents/ash/report");
+    let old = [(VERSION_HEADER.parse().unwrap(), 9.into())];
+    let report = report.headers(old.into_iter().collect());
+    // Each lasts longer than the silence that a controller waits for.
+    let watch = async |is_agent_running: bool| {
+        for _ in 0..20 {
+            if is_agent_running {
+                let status = report.try_clone().unwrap().send().await.unwrap().status();
+                assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
+            }
+            let now = registry.get(GENERATION).await.unwrap().unwrap().version;
+            assert_eq!(now, before);
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    let old_daemons = async {
+        watch(false).await;
+        tokio::join!(watch(true), async {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            drop(old_leader);
+        });
+        watch(true).await;
+    };
+    tokio::join!(old_daemons, cluster.start_controllers());
+    let upgrade = until(async || cluster.client.upgrade().await.ok()).await;
+    assert_eq!(upgrade.cluster_version, Version::FIRST);
+    assert_eq!(cluster.until_served_by("db", "ash").await.id, disk.id);
+}
+
+async fn agents_of_versions_before_11_are_refused(cluster: Cluster) {
     set_cluster_version(&cluster, PREVIOUS).await;
     let version = async || Some(cluster.client.upgrade().await.ok()?.cluster_version);
     until(async || version().await.filter(|it| *it == PREVIOUS)).await;
     for (host, version, advice) in [
         ("ash", Version(8), "Run version 11 everywhere first"),
         ("birch", Version(9), "Run version 11 everywhere first"),
+        ("aspen", Version(10), "Run version 11 everywhere first"),
     ] {
         let agent = &cluster.agents[host];
         agent.script(move |report| (report.protocol_version, report.agent) = (version, None));
