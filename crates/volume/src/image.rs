@@ -33,9 +33,9 @@ use crate::storage::{
     Access, Allocation, File, FlushWatcher, Operation, Reservation, Reserve, Word, block_on,
     data_in, file_clock, is_media_error, is_out_of_space, may_have_lost_writes, unblock,
 };
+use crate::sync_counter::SyncCounter;
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count, in_memory};
 use crate::unreadable::UnreadableBlocks;
-use crate::volume::in_place::sync_counter::SyncCounter;
 use crate::write_op::{WriteOp, net_effect};
 
 /// How many of one group's reads the device is given at once. A drive needs about this many.

@@ -32,7 +32,6 @@ mod batch;
 mod change_index;
 mod cut;
 mod mirror_queue;
-mod old_logs;
 mod peer_tracker;
 mod recovery;
 mod refused_writes;
@@ -40,7 +39,7 @@ mod replayed_bitmap;
 mod rewrites;
 mod samples;
 mod tracker;
-mod write_buffer;
+pub(crate) mod write_buffer;
 
 pub use ahead::{ReceivedAhead, SentAhead};
 pub use backlog::{Backlog, Front, ResumeState};

@@ -34,7 +34,7 @@ const HEADER_BYTES: usize = 64;
 /// A slot gets this many pages at a time.
 const STEP_BYTES: u64 = 64 << 10;
 /// Recovery treats a larger batch as damage. It is far above [`crate::storage::Limits::batch_bytes`].
-pub(super) const BATCH_COST_BYTES_MAX: u64 = 256 << 20;
+pub(crate) const BATCH_COST_BYTES_MAX: u64 = 256 << 20;
 
 /// The buffer of a running tracker.
 #[derive(Debug)]
@@ -64,7 +64,7 @@ pub(super) struct Claim {
 
 /// What a crash has left of one batch.
 #[derive(Debug, Default)]
-pub(super) struct Remains {
+pub(crate) struct Remains {
     pub writes: Vec<WriteOp>,
     /// Whether the batch may have had acknowledged writes that are not among those.
     pub is_damaged: bool,

@@ -10,17 +10,17 @@ use std::sync::Arc;
 use tidewater_ownership::{Epoch, Validity};
 
 use super::closed_image::{self, Edit};
-use super::in_place::sync_counter::{ROLLED_BACK, SyncCounter};
-use super::in_place::{self, is_open_in_qemu, may_be_out_of_step};
 use super::last_write;
 use crate::checksums::Checksums;
 use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
+use crate::legacy::in_place::{self, is_open_in_qemu, may_be_out_of_step};
 use crate::replica::remove_pins;
 use crate::state::{Cache, Identity, Staging, StateFile};
 use crate::storage::{Directory, File, Word};
+use crate::sync_counter::{ROLLED_BACK, SyncCounter};
 use crate::tracking::{discard_logs, lacking_durable_writes};
 
 /// Whether an image fits the copy's other files.

@@ -12,19 +12,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::in_place::sync_counter;
 use crate::crash;
 use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
 use crate::new_image::NewImage;
 use crate::state::{IDENTITY_FILE, Identity, StateFile};
 use crate::storage::{Directory, Slot, block_on};
+use crate::sync_counter;
 use crate::units::{BlockBitmap, BlockRange, ByteRange, block_count};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
 
 /// The new image, until it is complete.
-pub(super) const DRAFT_FILE: &str = "image.new";
+pub(crate) const DRAFT_FILE: &str = "image.new";
 /// The most that one step copies, and so holds in memory. The constants here are judgements.
 const STEP_BYTES_MAX: u64 = 8 << 20;
 const STEP_PIECES_MAX: usize = 1024;

@@ -5,6 +5,7 @@ mod cuts;
 mod filling;
 mod fold;
 mod lost_blocks;
+#[path = "../../legacy/old_journal/mod.rs"]
 mod old_journal;
 mod points;
 mod promoted;

@@ -13,17 +13,18 @@ use super::pipeline::Pipeline;
 use super::{Index, Tracker, remove_files};
 use crate::fingerprint::FileEvidence;
 use crate::image::{Image, WriteDepth};
+use crate::legacy::old_logs;
 use crate::log::Log;
 use crate::replica::CopyOnWriteImage;
 use crate::state::{Cache, STATE_FILE, StateFile};
 use crate::storage::{Directory, is_corrupt, is_media_error, is_out_of_space};
+use crate::tracking::LOG_FILE;
 use crate::tracking::backlog::{AppliedBatch, Backlog};
 use crate::tracking::backpressure::Backpressure;
 use crate::tracking::change_index::ChangeIndex;
 use crate::tracking::peer_tracker::PeerTracker;
 use crate::tracking::recovery::{Recovered, recover};
 use crate::tracking::write_buffer::WriteBuffer;
-use crate::tracking::{LOG_FILE, old_logs};
 
 /// A copy whose change index is damaged cannot know its sequence number. It adds this to the stored
 /// one, which takes it well past any number that it can have reached.

@@ -14,10 +14,10 @@ use bytes::{Buf, Bytes};
 use crc_fast::crc32_iscsi as crc;
 use tidewater_ownership::Sequence;
 
-use super::write_buffer::{BATCH_COST_BYTES_MAX, Remains};
 use crate::error::{Corruption, VolumeError};
 use crate::log::{Record, read_whole};
 use crate::storage::{Directory, Reader, is_corrupt, read_around};
+use crate::tracking::write_buffer::{BATCH_COST_BYTES_MAX, Remains};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
 use crate::write_op::WriteOp;
 
@@ -38,7 +38,7 @@ enum Twin {
 }
 
 /// Durably removes the old logs, if there are any. The image must have all their writes.
-pub(super) fn remove(directory: &dyn Directory) -> io::Result<()> {
+pub(crate) fn remove(directory: &dyn Directory) -> io::Result<()> {
     let mut has_removed = false;
     for name in STAGING_FILES
         .into_iter()
@@ -58,7 +58,7 @@ pub(super) fn remove(directory: &dyn Directory) -> io::Result<()> {
 }
 
 /// Reads as much of batch `sequence` as the staging log still has, if there is such a log.
-pub(super) fn read_staged(
+pub(crate) fn read_staged(
     directory: &dyn Directory,
     salt: u64,
     sequence: Sequence,
@@ -95,7 +95,7 @@ pub(super) fn read_staged(
 
 /// Returns the batches in the commit log that has this `salt`, in order, if there is such a file. It fails if both
 /// copies of one are damaged, other than the last, which a power cut may have torn.
-pub(super) fn read_commits(
+pub(crate) fn read_commits(
     directory: &dyn Directory,
     salt: u64,
 ) -> io::Result<Option<Vec<Record>>> {

@@ -1,11 +1,9 @@
 //! An image that an earlier version imported *in place*, and that is still its operator's file.
 //!
 //! No such image is made any more. Those that exist are served until their [`crate::Migration`] to an image of
-//! the copy's own has ended. Meanwhile the file is locked, [`sync_counter`] shows that an older one
+//! the copy's own has ended. Meanwhile the file is locked, [`crate::sync_counter`] shows that an older one
 //! was put back, and no backlog is trusted unless the file is provably as an orderly close left it. Once the
 //! copy is stale the file is its operator's again, so it is neither read nor written. It is never deleted.
-
-pub(crate) mod sync_counter;
 
 use std::io;
 use std::path::Path;
@@ -22,7 +20,7 @@ const LEFTOVERS: [&str; 5] = [
     "final-checkpoint",
     "released",
     "seed",
-    super::migration::DRAFT_FILE,
+    crate::volume::migration::DRAFT_FILE,
 ];
 
 impl Identity {
@@ -40,7 +38,7 @@ impl Volume {
 }
 
 /// Removes the files that nothing reads any more.
-pub(super) fn tidy(directory: &dyn Directory) {
+pub(crate) fn tidy(directory: &dyn Directory) {
     for name in LEFTOVERS.map(Path::new) {
         if directory.metadata(name).is_some()
             && let Err(error) = directory.remove(name)
@@ -51,7 +49,7 @@ pub(super) fn tidy(directory: &dyn Directory) {
 }
 
 /// Locks an image that is in place, because other programs know its path.
-pub(super) fn lock(file: &dyn File, identity: &Identity) -> io::Result<()> {
+pub(crate) fn lock(file: &dyn File, identity: &Identity) -> io::Result<()> {
     if !identity.is_in_place() {
         return Ok(());
     }
@@ -62,7 +60,7 @@ pub(super) fn lock(file: &dyn File, identity: &Identity) -> io::Result<()> {
 }
 
 /// Whether `error` says that QEMU may be writing to the image.
-pub(super) fn is_open_in_qemu(error: &io::Error) -> bool {
+pub(crate) fn is_open_in_qemu(error: &io::Error) -> bool {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(VolumeError::CannotLock { cause, .. }) => is_open_in_qemu(cause),
         cause => matches!(cause, Some(VolumeError::OpenInQemu)),
@@ -70,6 +68,6 @@ pub(super) fn is_open_in_qemu(error: &io::Error) -> bool {
 }
 
 /// Whether the image is in place, and either it or the copy's directory was put back from a backup.
-pub(super) fn may_be_out_of_step(identity: &Identity, evidence: FileEvidence) -> bool {
+pub(crate) fn may_be_out_of_step(identity: &Identity, evidence: FileEvidence) -> bool {
     identity.is_in_place() && evidence == FileEvidence::Replaced
 }
