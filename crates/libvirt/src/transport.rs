@@ -29,9 +29,11 @@ impl Transport {
         if !has_tls || config.unencrypted_migration || options.iter().any(|it| it == "--tls") {
             return Ok(Self::Direct);
         }
+        // libvirt ignores the case of the transport.
+        let is_plain = |uri: &&String| uri.to_ascii_lowercase().contains("+tcp:");
         let in_the_way = (options.iter())
             .find(|option| NEED_OWN_CONNECTION.iter().any(|it| option.starts_with(it)))
-            .or(Some(&config.peer_uri).filter(|uri| uri.contains("+tcp:")));
+            .or(Some(&config.peer_uri).filter(is_plain));
         in_the_way.map_or(Ok(Self::Tunnelled), |setting| {
             Err(format!(
                 "with {setting} a guest's memory would cross the network unencrypted. Add --migrate-option=--tls to \
@@ -55,6 +57,7 @@ mod tests {
             ("", false, Some(Direct)),
             ("--peer-uri qemu+tls://{host}/system", true, Some(Tunnelled)),
             ("--peer-uri qemu+tcp://{host}/system", true, None),
+            ("--peer-uri qemu+TCP://{host}/system", true, None),
             (
                 "--peer-uri qemu+tcp://{host}/system --unencrypted-migration",
                 true,
