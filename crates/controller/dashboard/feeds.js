@@ -8,7 +8,7 @@ const CHANGE_PATIENCE_MS = 60000;
 /** The feeds whose last request failed, and why. */
 const failures = new Map();
 
-/** `tidewater dashboard --allow-changes` puts its key in the address. A controller takes any value. */
+/** `tidewater dashboard` puts its key in the address. A controller takes any value. */
 export const key = new URLSearchParams(location.search).get("key");
 const headers = { "Tidewater-Dashboard": key ?? "1" };
 

@@ -1,6 +1,7 @@
 //! The `dashboard` command: a local proxy that passes a browser's requests to the controllers,
 //! using the operator's certificate. It listens only on loopback, where every user of the machine can
-//! reach it. So it relays a change only if the request has the secret key from the URL that it printed.
+//! reach it. So it relays a request only if that has the secret key from the URL that it printed. The page's scripts
+//! and styles need none, because a browser cannot add it to those, and they say nothing of the cluster.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -31,14 +32,13 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(55);
 
 #[derive(Debug, Args)]
 pub(crate) struct Dashboard {
-    /// The port on 127.0.0.1. Every user of this machine can view the dashboard, but not change
-    /// anything
+    /// The port on 127.0.0.1. Only whoever has the printed URL, with its secret key, can use it
     #[arg(long, default_value_t = 7480)]
     port: u16,
     // Off by default. Evacuations can then be directed from the browser. The gain was not measured. It is off
     // because whoever sees the URL can do that with your certificate. Turn it on while you direct one from a
     // machine that you trust. See journal/dashboard-changes.md.
-    /// Print a URL with a secret key. Whoever has it can start, pause and cancel evacuations
+    /// Let whoever has the printed URL start, pause and cancel evacuations
     #[arg(long)]
     allow_changes: bool,
 }
@@ -48,8 +48,9 @@ struct Relay {
     controllers: Vec<String>,
     /// The controller to try first, modulo their number. It advances when that controller fails.
     preferred: AtomicUsize,
-    /// The hash of the key that allows changes. Hashes are compared in constant time.
-    key_hash: Option<blake3::Hash>,
+    /// The hash of the key. Hashes are compared in constant time.
+    key_hash: blake3::Hash,
+    allows_changes: bool,
 }
 
 impl Dashboard {
@@ -61,18 +62,17 @@ impl Dashboard {
             .iter()
             .map(|address| base_url(address, &security))
             .collect();
-        let key =
-            (self.allow_changes).then(|| format!("{:032x}", u128::from_le_bytes(random_bytes())));
+        let key = format!("{:032x}", u128::from_le_bytes(random_bytes()));
         let relay = Relay {
-            key_hash: key.as_ref().map(|key| blake3::hash(key.as_bytes())),
+            key_hash: blake3::hash(key.as_bytes()),
+            allows_changes: self.allow_changes,
             http: http_client(&security),
             controllers,
             preferred: 0.into(),
         };
         let listener = TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, self.port))).await;
         let listener = listener.context("cannot listen: choose another --port")?;
-        let query = key.map(|key| format!("?key={key}")).unwrap_or_default();
-        let url = format!("http://{}/{query}", listener.local_addr()?);
+        let url = format!("http://{}/?key={key}", listener.local_addr()?);
         output.answer(
             &json!({ "url": url }),
             format!("The dashboard is at {url} until Ctrl-C."),
@@ -87,7 +87,7 @@ impl Dashboard {
 /// Whether a request with this `Host` header and this path may be relayed.
 ///
 /// Checking the host defeats DNS rebinding, in which a web site points its own name at this
-/// machine. Checking the path keeps the registry's backup from other users of the machine.
+/// machine. Checking the path keeps the registry's backup from whoever has the key.
 fn may_relay(host: &str, path: &str) -> bool {
     let is_local = matches!(host.split(':').next(), Some("127.0.0.1" | "localhost"));
     // With escapes or backslashes, a path could name the backup without containing "/registry".
@@ -95,6 +95,16 @@ fn may_relay(host: &str, path: &str) -> bool {
         .bytes()
         .all(|byte| byte.is_ascii_alphanumeric() || b"/.-_".contains(&byte));
     is_local && is_plain && !path.contains("/registry")
+}
+
+/// Whether `path` is that of one of the page's own files. With dots, it could lead elsewhere.
+fn is_asset(path: &str) -> bool {
+    path.starts_with("/dashboard/") && !path.contains("..")
+}
+
+fn forbidden(message: &str) -> Response {
+    let problem = json!({ "kind": "forbidden", "message": message });
+    (StatusCode::FORBIDDEN, problem.to_string()).into_response()
 }
 
 async fn relay_request(
@@ -114,15 +124,19 @@ async fn relay_request(
     else {
         return StatusCode::FORBIDDEN.into_response();
     };
-    let key = headers.get(DASHBOARD_HEADER);
-    let has_key = key.is_some_and(|key| Some(blake3::hash(key.as_bytes())) == relay.key_hash);
-    let is_change = method == Method::POST;
-    if is_change && !(has_key && is_dashboard_change(target.path())) {
-        let message = "use the URL that `tidewater dashboard --allow-changes` prints";
-        let problem = json!({ "kind": "forbidden", "message": message });
-        return (StatusCode::FORBIDDEN, problem.to_string()).into_response();
+    // The page itself is asked for with the key in its address, and then sends that in a header.
+    let key = match target.path() {
+        "/" => (target.query().and_then(|it| it.strip_prefix("key="))).map(str::as_bytes),
+        _ => headers.get(DASHBOARD_HEADER).map(|it| it.as_bytes()),
+    };
+    if !(key.is_some_and(|key| blake3::hash(key) == relay.key_hash) || is_asset(target.path())) {
+        return forbidden("use the whole URL that `tidewater dashboard` has printed, with its key");
     }
-    if target.path() == "/v1/whoami" && !has_key {
+    let is_change = method == Method::POST;
+    if is_change && !(relay.allows_changes && is_dashboard_change(target.path())) {
+        return forbidden("use the URL that `tidewater dashboard --allow-changes` prints");
+    }
+    if target.path() == "/v1/whoami" && !relay.allows_changes {
         return json!({ "role": "viewer", "name": null })
             .to_string()
             .into_response();

@@ -201,16 +201,36 @@ fn the_dashboard_command_lets_a_browser_look_through_any_controller_and_change_n
         let said: Value = wait_for("its address", TIMEOUT, || {
             Ok(serde_json::from_slice(&fs::read(relay.log())?)?)
         })?;
-        let request = |method: &str, path: &str| {
-            let url = format!("{}{path}", said["url"].as_str().unwrap_or_default());
+        let printed = said["url"].as_str().unwrap_or_default();
+        let (url, key) = printed.split_once("?key=").expect("the URL has a key");
+        let with_key = |key: &str, method: &str, path: &str| {
             Command::new("curl")
-                .args(["-fsSi", "--noproxy", "*", "-X", method, &url])
+                .args(["-fsSi", "--path-as-is", "--noproxy", "*", "-X", method])
+                .args(["-H", &format!("Tidewater-Dashboard: {key}")])
+                .arg(format!("{url}{path}"))
                 .run()
         };
-        assert!(request("GET", "")?.contains("content-security-policy"));
+        let request = |method: &str, path: &str| with_key(key, method, path);
+        assert!(with_key("", "GET", &format!("?key={key}"))?.contains("content-security-policy"));
+        assert!(with_key("", "GET", "dashboard/main.js")?.contains("feed("));
         assert!(request("GET", "v1/hosts?rack=south")?.contains("cedar"));
+        assert!(request("GET", "v1/whoami")?.contains("viewer"));
         assert!(request("POST", "v1/hosts/ash/cordon").is_err());
+        assert!(
+            request("POST", "v1/evacuations").is_err_and(|it| format!("{it:?}").contains("403"))
+        );
         assert!(request("GET", "v1/registry/backup").is_err());
+        for path in [
+            "",
+            "?key=guess",
+            "v1/hosts",
+            "metrics",
+            "dashboard/../v1/hosts",
+        ] {
+            for wrong in ["", "guess"] {
+                assert!(with_key(wrong, "GET", path).is_err(), "{path}");
+            }
+        }
         Ok(())
     })
 }

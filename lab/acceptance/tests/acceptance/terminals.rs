@@ -123,7 +123,7 @@ fn the_dashboard_command_passes_on_an_evacuation_only_with_its_key() -> Result<(
         ensure!(request("guess", "evacuations", &evacuate).is_err());
         ensure!(request(key, "hosts/ash/cordon", &["-X", "POST"]).is_err());
         ensure!(request(key, "evacuations", &evacuate)?.contains("ash"));
-        ensure!(request("guess", "whoami", &[])?.contains("viewer"));
+        ensure!(request("guess", "whoami", &[]).is_err());
         ensure!(request(key, "whoami", &[])?.contains("operator"));
         Ok(())
     })
