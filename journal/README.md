@@ -156,6 +156,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | --- | --- |
 | [tls](tls.md) | identity |
 | [authorization](authorization.md) | what one host may make another do |
+| [reused-names](reused-names.md) | keeping a guest's certificate from the next disk of its name |
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |

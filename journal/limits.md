@@ -10,6 +10,11 @@ Most of the arguments about rollbacks have one form. Beside the faulty history t
 If every party that can be heard is in the same state in both, any rule does the same in both. P79 demands that the twin goes on with no operator, so the faulty history goes on too.
 The ways out are a sync standby, which makes each acknowledgement wait for a second machine, or an operator's word after every reboot.
 
+## A postdated certificate that no agent has seen
+
+A guest's certificate is issued offline at 10:00, by a clock that says 10:30, and is not used. Its disk is deleted at 10:10, and another gets the name. In the harmless twin a right clock issues the same bytes at 10:30, for the new disk.
+The cluster first sees either at 10:31, and P121 demands that the twin works. The way out is an operator's word for each certificate of a name that has been used before.
+
 ## History 1
 
 TCP gives the agent no name for the process behind a connection. A proxy that is alive and delivers a dead guest's write late looks exactly like a live guest that has just made it. A Unix socket names the process, and a new attachment has another export, so neither has the problem.

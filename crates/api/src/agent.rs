@@ -176,6 +176,17 @@ impl AgentKey {
     }
 }
 
+/// A certificate with which a guest has opened a disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuestCertificate {
+    /// The disk.
+    pub disk: DiskId,
+    /// The certificate's serial number.
+    pub serial: tidewater_transport::Serial,
+    /// When it was issued, by its issuer's clock.
+    pub issued_at: jiff::Timestamp,
+}
+
 /// A host's heartbeat, which carries all its soft state.
 ///
 /// An agent reports every second, more often while it owns a disk with a standby or a move, and at
@@ -225,6 +236,9 @@ pub struct Report {
     /// One revocation that the agent enforces and that its latest orders lacked, if there is any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_revocation: Option<crate::Revocation>,
+    /// The certificates from the last hour, or from the future, with which guests have opened disks here.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recent_certificates: Vec<GuestCertificate>,
     /// The size of the file system that holds the data directory, or the sum over `drives`.
     pub capacity_bytes: u64,
     /// The free space there.

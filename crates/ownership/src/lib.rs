@@ -37,6 +37,7 @@ mod guests;
 mod ids;
 mod io_limits;
 mod machine;
+mod name_reuse;
 mod newcomers;
 mod provisioning;
 mod record;
@@ -69,6 +70,7 @@ pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation
 pub use machine::ownership::{Action, DurableEpochs, Event, OwnershipMachine, Validity};
 pub use machine::timing::{Doubling, Timing};
 pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
+pub use name_reuse::{name_freed_at, with_name_freed_at};
 pub use newcomers::{Newcomers, Stamp, Stamps};
 pub use provisioning::Provisioning;
 pub use record::{

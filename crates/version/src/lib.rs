@@ -94,6 +94,9 @@ impl Version {
     /// The oldest version that works with this build.
     pub const FIRST: Self = Self(11);
 
+    /// The first version in which the registry keeps the name of a deleted disk.
+    pub const NAMED_TOMBSTONES: Self = Self(12);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(12);
 

@@ -306,6 +306,7 @@ impl Agent {
             orders_generation: Some(state.seen.generation),
             standing: state.standing,
             lost_revocation: None,
+            recent_certificates: Vec::new(),
             forwarders: Default::default(),
             sockets: Default::default(),
             file_bytes_max: None,

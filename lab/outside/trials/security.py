@@ -43,6 +43,7 @@ def other_tenants(disk):
     judge(92, not opens(f'{backup}?tls-certificates={theirs}'), 'another tenant opened a backup'); tw(f'backup end db --name {disk} --abandon')
     guest = Guest(disk, Nbd(export('elm', f'follow/{disk}', theirs))); guest.goes_on(); guest.end()
     tw(f'disk delete {disk} --force'); tw(f'disk create {disk} --size {SIZE} --host {show()["owner"]}')
+    judge(92, not opens(export('elm', f'follow/{disk}', theirs)), "a deleted disk's certificate opens the next disk of its name"); theirs = issue('guest', disk)
     judge(92, not any(eventually(lambda: read_whole(Nbd(export('elm', f'follow/{disk}', theirs))))), 'a new disk has bytes of a deleted one'); tw(f'disk delete {disk} --force')
 
 def roles(_):

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod cas_queue;
+mod certificates;
 mod common_points;
 mod forwarding;
 mod guest_waits;
@@ -80,6 +81,7 @@ pub(crate) struct Context {
     pub handoff_turns: HandoffTurns,
     pub forwarding: Forwarding,
     pub guests: Guests,
+    pub certificates: certificates::RecentCertificates,
     /// How many connections the guests on this host have to each disk.
     pub guest_counts: Mutex<BTreeMap<(DiskName, DiskId), u32>>,
     pub guest_waits: guest_waits::GuestWaits,
@@ -138,6 +140,7 @@ impl Context {
             handoff_turns: HandoffTurns::default(),
             forwarding: Forwarding::default(),
             guests: Guests::default(),
+            certificates: Default::default(),
             guest_waits: guest_waits::GuestWaits::default(),
             has_held_copies_back: false.into(),
             sessions: Sessions::default(),

@@ -348,6 +348,7 @@ impl Reporter {
             orders_generation,
             standing: None,
             lost_revocation,
+            recent_certificates: context.certificates.to_report(),
             capacity_bytes,
             free_bytes,
             file_bytes_max,

@@ -29,7 +29,7 @@ use crate::export::snapshot::SnapshotDevice;
 use crate::host::cuts::await_standby_group;
 use crate::host::disk::Disk;
 use crate::host::{GuestConnection, Host};
-use crate::peer::access::{may_open, no_part};
+use crate::peer::access::{admit, check_disk, check_name, no_part};
 use crate::threads;
 
 /// How long a guest waits for an agent that is starting, or a copy that is being made. It is a
@@ -82,7 +82,7 @@ impl tidewater_nbd::Exports for Exports {
                 .any(|(_, role)| matches!(role, Role::Owner | Role::Standby))
         };
         let records = self.0.records().filter(|(disk, record)| {
-            is_served(disk, record) && may_open(peer.identity(), &record.name)
+            is_served(disk, record) && check_disk(peer.identity(), record).is_ok()
         });
         let mut names: Vec<_> = records.map(|(_, record)| record.name.to_string()).collect();
         names.sort();
@@ -100,14 +100,10 @@ impl tidewater_nbd::Exports for Exports {
             attachment,
             backup,
         } = export.parse()?;
-        if !may_open(peer.identity(), &name) {
-            return Err(Refusal::Forbidden(format!(
-                "only a guest certificate named {name} opens that disk"
-            )));
-        }
+        check_name(peer.identity(), &name).map_err(Refusal::Forbidden)?;
         let mut presence = None;
         let (kind, thread_group) = if let Some(id) = backup {
-            let (device, group) = self.find_backup(&name, id)?;
+            let (device, group) = self.find_backup(&name, id, peer)?;
             (Kind::Backup(device), group)
         } else if follows {
             let (proxy, entered) = self.follow(&name, write_session, attachment, peer).await?;
@@ -120,7 +116,7 @@ impl tidewater_nbd::Exports for Exports {
                     "{name} is not ready here; is a controller in reach?"
                 ))
             };
-            timeout(TIMEOUT, self.open_own(&name))
+            timeout(TIMEOUT, self.open_own(&name, peer))
                 .await
                 .map_err(|_| starting())??
         };
@@ -156,8 +152,7 @@ impl tidewater_nbd::Exports for Exports {
 
     fn dirty_bitmap(&self, export: &str, peer: &Peer) -> Option<String> {
         let ExportName { disk, backup, .. } = export.parse().ok()?;
-        let id = backup.filter(|_| may_open(peer.identity(), &disk))?;
-        let (open, _) = self.find_backup(&disk, id).ok()?;
+        let (open, _) = self.find_backup(&disk, backup?, peer).ok()?;
         open.0.changes.as_ref().map(|(since, _)| since.to_string())
     }
 
@@ -184,11 +179,20 @@ impl Exports {
         named.min_by_key(|(disk, _)| disk.deleted.is_cancelled())
     }
 
+    fn admit(&self, peer: &Peer, record: &DiskRecord) -> Result<(), Refusal> {
+        admit(&self.0.context, peer.identity(), record).map_err(Refusal::Forbidden)
+    }
+
     /// Returns a backup that one of this host's copies of the disk exports, with its group of threads.
-    fn find_backup(&self, name: &DiskName, id: BackupId) -> Result<(BackupDevice, u64), Refusal> {
-        let copies = self
-            .find(name)
-            .map(|(disk, _)| disk.copies.borrow().clone());
+    fn find_backup(
+        &self,
+        name: &DiskName,
+        id: BackupId,
+        peer: &Peer,
+    ) -> Result<(BackupDevice, u64), Refusal> {
+        let found = self.find(name);
+        (found.iter()).try_for_each(|(_, record)| self.admit(peer, record))?;
+        let copies = found.map(|(disk, _)| disk.copies.borrow().clone());
         for copy in copies.unwrap_or_default().into_values() {
             match copy.open_backup(id) {
                 Ok(open) => {
@@ -220,6 +224,7 @@ impl Exports {
         let (cached_record, is_current) = self.locate(name).await?;
         let host = context.name().as_str();
         let record = Arc::clone(&cached_record.record);
+        self.admit(peer, &record)?;
         if record.is_being_filled() {
             let refusal = format!("{name} is still being created");
             return Err(Refusal::Unavailable(refusal));
@@ -337,7 +342,7 @@ impl Exports {
 
     /// Opens this host's own copy, and returns it with its group of threads. A standby is opened as a
     /// read-only snapshot.
-    async fn open_own(&self, name: &DiskName) -> Result<(Kind, u64), Refusal> {
+    async fn open_own(&self, name: &DiskName, peer: &Peer) -> Result<(Kind, u64), Refusal> {
         let host = self.0.context.name();
         let absent = || {
             Refusal::NotFound(format!(
@@ -346,6 +351,7 @@ impl Exports {
         };
         self.0.await_record(name).await;
         let (disk, record) = self.find(name).ok_or_else(absent)?;
+        self.admit(peer, &record)?;
         // The record lists a host's live copy first, and its newest retired one last.
         let roles = disk.roles(&record);
         let live = roles

@@ -1,17 +1,52 @@
 //! The rules for who may use a disk. An identity is `None` under `--insecure` and on a Unix socket,
 //! and passes every check of identity.
 
-use tidewater_ownership::{CopyId, DiskName, DiskRecord};
+use jiff::Timestamp;
+use tidewater_ownership::{CopyId, DiskName, DiskRecord, name_freed_at};
 use tidewater_transport::{Identity, Role, is_volume_name};
 
-/// Returns whether `client` may open `disk`. A guest's certificate opens its own disk, Cinder's opens
-/// its volumes, and an operator's opens any.
-pub(crate) fn may_open(client: Option<&Identity>, disk: &DiskName) -> bool {
-    client.is_none_or(|client| match client.role {
+use crate::context::Context;
+
+/// Refuses a `client` that may open no disk of this name. A guest's certificate is for the disk of its own name, Cinder's
+/// is for its volumes, and an operator's is for any.
+pub(crate) fn check_name(client: Option<&Identity>, name: &DiskName) -> Result<(), String> {
+    let is_allowed = client.is_none_or(|client| match client.role {
         Role::Operator => true,
-        Role::Cinder => is_volume_name(disk.as_str()),
-        _ => client.is(Role::Guest, disk.as_str()),
-    })
+        Role::Cinder => is_volume_name(name.as_str()),
+        _ => client.is(Role::Guest, name.as_str()),
+    });
+    (is_allowed.then_some(()))
+        .ok_or_else(|| format!("only a guest certificate named {name} opens that disk"))
+}
+
+/// Refuses a `client` that may not open the disk of `record`. A guest's certificate must be newer than every earlier
+/// disk of that name.
+pub(crate) fn check_disk(client: Option<&Identity>, record: &DiskRecord) -> Result<(), String> {
+    let name = &record.name;
+    check_name(client, name)?;
+    let freed_at = name_freed_at(record.id)
+        .and_then(|millis| Timestamp::from_millisecond(millis.cast_signed()).ok());
+    match client.filter(|it| it.role == Role::Guest).zip(freed_at) {
+        Some((guest, freed_at)) if guest.issued_at < freed_at => Err(format!(
+            "this certificate was issued at {}, and another disk may have been called {name} until {freed_at}. \
+             Issue a new one with `tidewater tls issue`",
+            guest.issued_at
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Like [`check_disk`], for a client that is about to open the disk. Its certificate is reported.
+pub(crate) fn admit(
+    context: &Context,
+    client: Option<&Identity>,
+    record: &DiskRecord,
+) -> Result<(), String> {
+    check_disk(client, record)?;
+    if client.is_some_and(|it| context.certificates.note(it, record.id)) {
+        context.report_due.notify_one();
+    }
+    Ok(())
 }
 
 /// Returns whether `record` names the copy `from` as the owner, and `peer` as that copy's host.

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::copy::{LocalCopy, LocalRole};
 use crate::host::Host;
 use crate::host::disk::Disk;
-use crate::peer::access::{is_owner, may_open, no_part};
+use crate::peer::access::{admit, check_disk, is_owner, no_part};
 use crate::peer::handshake::{
     BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session, Standing,
     read_hello, send_response,
@@ -475,12 +475,21 @@ impl PeerAuthorizer {
         let guest =
             cert_proof.map(|cert_proof| self.host.context.security.verify_cert_proof(cert_proof));
         let is_allowed = |record: &DiskRecord| {
-            matches!(&guest, Some(Ok(guest)) if may_open(Some(guest), &record.name))
+            matches!(&guest, Some(Ok(guest)) if check_disk(Some(guest), record).is_ok())
                 || record.trusts(host)
         };
         let record = self.record(disk, is_allowed).await?;
         if is_allowed(&record) {
-            return Ok(guest.and_then(Result::ok));
+            let guest = guest.and_then(Result::ok);
+            // The forwarder has checked the same, unless it is of version 11. A name may have changed since.
+            if guest
+                .as_ref()
+                .is_some_and(|it| it.name == record.name.as_str())
+            {
+                admit(&self.host.context, guest.as_ref(), &record)
+                    .map_err(PeerResponse::Forbidden)?;
+            }
+            return Ok(guest);
         }
         let refusal = no_part(host, &record.name);
         Err(PeerResponse::Forbidden(match guest {

@@ -57,6 +57,17 @@ impl Revocation {
     /// Every host is sent every revocation. This is more than two years of daily certificates.
     pub const SERIALS_MAX: usize = 1024;
 
+    /// An entry for `role` and `name` that revokes nothing yet.
+    pub fn of_none(role: Role, name: &str) -> Self {
+        Self {
+            role,
+            name: name.to_owned(),
+            at_unix_seconds: 0,
+            serials: BTreeSet::new(),
+            proof: None,
+        }
+    }
+
     /// Whether this revokes every certificate that `other` does.
     pub fn includes(&self, other: &Self) -> bool {
         (self.role, &self.name) == (other.role, &other.name)

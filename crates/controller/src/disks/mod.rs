@@ -7,6 +7,7 @@ mod dropped;
 mod guests;
 mod kept;
 pub(crate) mod load;
+mod name_reuse;
 mod new_disks;
 pub(crate) mod questions;
 mod remains;
@@ -25,6 +26,7 @@ pub(crate) use kept::{
     forgotten_standby, has_kept_copy, has_unproven_point, is_unfinished, keep_unreached_copy,
     kept_copies, kept_copy, kept_name,
 };
+pub(crate) use name_reuse::revoke_successors;
 pub(crate) use new_disks::{NewDisk, new_disk, new_record};
 pub(crate) use remains::{Condition, Remnant, default_source, remains, source_on};
 pub(crate) use revise::{revise, revise_within};

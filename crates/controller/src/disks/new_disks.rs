@@ -2,7 +2,8 @@
 
 use tidewater_api::CreateDisk;
 use tidewater_ownership::{
-    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin, with_own_serial,
+    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin, with_name_freed_at,
+    with_own_serial,
 };
 
 use crate::checks::{expect_settled, expect_usable};
@@ -133,7 +134,7 @@ pub(crate) fn new_record(
         )));
     }
     let catalog = cluster.catalog;
-    let id = with_own_serial(new_disk_id(cluster), &name);
+    let id = with_own_serial(new_disk_id(cluster, &name), &name);
     Ok(DiskRecord {
         vm,
         created_in: Some(catalog.mark().generation),
@@ -145,11 +146,14 @@ pub(crate) fn new_record(
 /// that order suggests which of two disks keeps their name.
 ///
 /// The id is a version 7 UUID, which begins with a time in milliseconds. The disk's age is read from that later.
-fn new_disk_id(cluster: &Cluster) -> DiskId {
+/// It also says when `name` was last freed.
+fn new_disk_id(cluster: &Cluster, name: &DiskName) -> DiskId {
     // A host can make up an id. One that is a century ahead is ignored, so that the times cannot run out.
     const CENTURY_MILLIS: u128 = 100 * 365 * 24 * 3600 * 1000;
     const MILLISECOND: u128 = 1 << 80;
-    let id = DiskId::now_v7().as_u128();
+    // The time is rounded up.
+    let freed_at = super::name_reuse::freed_at(cluster, name).as_millisecond() + 1;
+    let id = with_name_freed_at(DiskId::now_v7(), freed_at.max(0).unsigned_abs()).as_u128();
     let limit = DiskId::from_u128(id + CENTURY_MILLIS * MILLISECOND);
     let highest = cluster
         .catalog

@@ -36,6 +36,7 @@ pub(crate) fn revise(
 /// - No disk is attached to a host that is being patched.
 /// - A host that is detached is remembered while it may have a guest.
 /// - A copy is not discarded while a disk is being recovered from it.
+/// - A deletion revokes the guests' certificates that a later disk could not refuse by their dates.
 pub(crate) fn revise_within(
     cluster: &Cluster,
     mut update: RegistryUpdate,
@@ -88,6 +89,10 @@ pub(crate) fn revise_within(
     let (update, savings) =
         expect_survivors(cluster, update, record, &outcome(&changes)?, ordered)?;
     changes.extend(savings);
+    let update = match after.deleted && !record.deleted {
+        true => super::name_reuse::revoke_postdated(cluster, update, record),
+        false => update,
+    };
     let (update, after) =
         changes::apply_to_record(cluster, update, record, &changes, reason).map_err(refuse)?;
     for (location, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {

@@ -63,6 +63,7 @@ pub(crate) struct HostStatus {
     /// What the agent could remind a registry of.
     pub standing: Option<tidewater_api::agent::Standing>,
     pub lost_revocation: Option<tidewater_api::Revocation>,
+    pub recent_certificates: Vec<tidewater_api::agent::GuestCertificate>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     pub space: Vec<SpaceReport>,
@@ -185,6 +186,7 @@ impl HostStatus {
             orders_generation: report.orders_generation,
             standing: report.standing,
             lost_revocation: report.lost_revocation,
+            recent_certificates: report.recent_certificates,
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,
             space: report.space,

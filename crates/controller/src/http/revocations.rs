@@ -168,13 +168,7 @@ fn decide(
     }
 
     let mut revocation = earlier.map_or_else(
-        || Revocation {
-            role: filed_role,
-            name: filed_name.to_string(),
-            at_unix_seconds: 0,
-            serials: Default::default(),
-            proof: None,
-        },
+        || Revocation::of_none(filed_role, &filed_name),
         |entry| entry.value.clone(),
     );
     revocation.serials.extend(request.serials.iter().cloned());

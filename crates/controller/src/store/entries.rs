@@ -118,6 +118,9 @@ pub(super) fn is_renamed(record: &DiskRecord) -> bool {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
     pub at: Timestamp,
+    /// The disk's name. Without it, as when version 11 has deleted the disk, that may have been any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<DiskName>,
     /// The disk's last owner, and the first epoch that it held.
     pub last_owner: (CopyId, Epoch),
     /// See [`DiskRecord::was_deleted_in_doubt`].
@@ -130,10 +133,17 @@ pub(crate) struct Tombstone {
 }
 
 impl Tombstone {
-    pub(crate) fn of(record: &DiskRecord) -> Self {
+    /// How long a deleted disk is remembered. A copy that a rollback brings back later than this is not
+    /// known to belong to a deleted disk. Ninety days is a judgement.
+    pub(crate) const KEPT_FOR: jiff::SignedDuration = jiff::SignedDuration::from_hours(90 * 24);
+
+    pub(crate) fn of(record: &DiskRecord, cluster_version: Version) -> Self {
+        // A disk that was listed under its spare name has had another.
+        let is_named = cluster_version >= Version::NAMED_TOMBSTONES && !is_renamed(record);
         let last_owner = (record.owner.copy, record.owner_since);
         Self {
             at: Timestamp::now(),
+            name: is_named.then(|| record.name.clone()),
             last_owner,
             was_in_doubt: record.was_deleted_in_doubt,
             next_mark: Ignored,

@@ -36,9 +36,6 @@ const TICKS_PER_PRUNING: usize = 120;
 /// How long a request's result is stored. The outcome of a retry that comes later is unknown. A day
 /// is a judgement.
 const KEEP_REQUESTS: SignedDuration = SignedDuration::from_hours(24);
-/// How long a deleted disk is remembered. A copy that a rollback brings back later than this is not
-/// known to belong to a deleted disk. Ninety days is a judgement.
-const KEEP_TOMBSTONES: SignedDuration = SignedDuration::from_hours(90 * 24);
 /// How long the entry of a VM's move is kept. The moves of its disks stay in the history. A fleet
 /// may move thousands of VMs a day.
 const KEEP_VM_MOVES: SignedDuration = SignedDuration::from_hours(1);
@@ -196,7 +193,7 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     let tombstones = catalog
         .tombstones
         .iter()
-        .filter(|(_, tombstone)| clock::age(tombstone.at) > KEEP_TOMBSTONES);
+        .filter(|(_, tombstone)| clock::age(tombstone.at) > Tombstone::KEPT_FOR);
     let failovers = (catalog.failovers.iter())
         .filter(|(_, entry)| !entry.is_active() && clock::age(entry.ordered_at) > keep);
     let old = catalog.intents.all().filter(|it| is_old(it));

@@ -513,6 +513,7 @@ impl State {
             orders_generation: None,
             standing: self.standing,
             lost_revocation: None,
+            recent_certificates: Vec::new(),
             forwarders: Default::default(),
             forwarding_demand: Default::default(),
             copies: self.copies.values().cloned().chain(missing).collect(),

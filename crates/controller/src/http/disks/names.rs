@@ -15,7 +15,8 @@ pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(restore_name))
 }
 
-/// Gives a disk that is listed as `NAME.ID` the name `NAME` again. Refused while another disk has that name.
+/// Gives a disk that is listed as `NAME.ID` the name `NAME` again. Refused while another disk has that name. If a later
+/// disk may have had it, the certificates of that name's guests are revoked.
 #[utoipa::path(post, path = "/v1/disks/{disk}/restore-name", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn restore_name(
@@ -38,8 +39,14 @@ async fn restore_name(
         }
         let mut renamed = record.value.clone();
         renamed.name = name.clone();
-        let update = roll_call::rename(cluster, cluster.new_update(), record, name);
+        let update = disks::revoke_successors(cluster, cluster.new_update(), record, &name);
+        let update = roll_call::rename(cluster, update, record, name);
         Ok((update, disks::disk(cluster, &renamed)))
     });
-    decision.await.map(Json)
+    let disk = decision.await?;
+    // A revocation's time is rounded up, and must cover nothing that is issued after the answer.
+    if controller.security.is_tls() {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+    Ok(Json(disk))
 }

@@ -103,6 +103,39 @@ fn a_backup_opens_to_the_same_certificates_as_its_disk() -> Result<()> {
 }
 
 #[test]
+fn a_deleted_disks_certificate_opens_no_export_of_the_next_disk_of_its_name() -> Result<()> {
+    under_tls(|cluster| {
+        let early = cluster.issue("guest", "web")?;
+        tenant(cluster, "db", "ash")?;
+        let former = cluster.sandbox().path("former");
+        fs::rename(cluster.issue("guest", "db")?, &former)?;
+        cluster.operate("disk delete db --force")?;
+        let rightful = cluster.issue("guest", "db")?;
+        let (guest, _) = tenant(cluster, "db", "ash")?;
+        cluster.operate("standby add db --to birch")?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        let begun = cluster.operate("backup begin db --name monday")?;
+        let backup = begun["disks"][0]["uri"].as_str().context("no URI")?;
+        let [ash, birch, cedar] = ["ash", "birch", "cedar"].map(|it| cluster.node(it));
+        for uri in [
+            ash.copy_uri("db"),
+            birch.copy_uri("db"),
+            ash.follow_uri("db"),
+            cedar.follow_uri("db"),
+            backup.to_owned(),
+        ] {
+            refused(nbdinfo("--size", &showing(&former, &uri)), "policy")?;
+            guest.verify(&showing(&rightful, &uri))?;
+        }
+        // The deletion has cost no revocation, and has left other names alone.
+        let web = cluster.cli().disk_create("web", 1 << 20, "ash")?;
+        nbdinfo("--size", &showing(&early, &web.attach_uri))?;
+        assert_eq!(cluster.operate("tls revoked")?, serde_json::json!([]));
+        Ok(())
+    })
+}
+
+#[test]
 fn qemu_is_vouched_for_under_either_version_of_tls() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;

@@ -66,6 +66,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         orders_generation: None,
         standing: None,
         lost_revocation: None,
+        recent_certificates: Vec::new(),
         forwarders: Default::default(),
         forwarding_demand: Default::default(),
         copies,

@@ -1,0 +1,48 @@
+//! The newest certificates with which guests have opened disks on this host.
+//!
+//! A later disk of the same name refuses them by their dates. One whose issuer's clock was ahead would escape that, so
+//! they are reported, and the deletion of their disk revokes those that are dated after it.
+
+use jiff::{SignedDuration, Timestamp};
+use parking_lot::Mutex;
+use tidewater_api::agent::GuestCertificate;
+use tidewater_ownership::DiskId;
+use tidewater_transport::{Identity, Role};
+
+/// An older certificate is in the past for the controllers too, since certificates allow clocks no more skew than this.
+const AGE_MAX: SignedDuration = SignedDuration::from_hours(1);
+/// This bounds a report. The oldest make way. It is a judgement.
+const COUNT_MAX: usize = 256;
+
+/// The certificates, the newest first.
+#[derive(Debug, Default)]
+pub(crate) struct RecentCertificates(Mutex<Vec<GuestCertificate>>);
+
+impl RecentCertificates {
+    /// Notes that `client` has opened `disk`. Returns whether that is news.
+    pub(crate) fn note(&self, client: &Identity, disk: DiskId) -> bool {
+        let shown = GuestCertificate {
+            disk,
+            serial: client.serial.clone(),
+            issued_at: client.issued_at,
+        };
+        let mut known = self.0.lock();
+        let is_news = client.role == Role::Guest && is_recent(&shown) && !known.contains(&shown);
+        if is_news {
+            let place = known.partition_point(|it| it.issued_at > shown.issued_at);
+            known.insert(place, shown);
+            known.truncate(COUNT_MAX);
+        }
+        is_news
+    }
+
+    pub(crate) fn to_report(&self) -> Vec<GuestCertificate> {
+        let mut known = self.0.lock();
+        known.retain(is_recent);
+        known.clone()
+    }
+}
+
+fn is_recent(certificate: &GuestCertificate) -> bool {
+    certificate.issued_at > Timestamp::now() - AGE_MAX
+}

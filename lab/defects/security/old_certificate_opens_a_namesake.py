@@ -1,0 +1,46 @@
+"""A tenant's disk is deleted, and another tenant gets a disk of the same name. The first one's certificate must not open it.
+
+    postdated   That certificate's issuer had a clock that was half an hour ahead.
+    forgotten   Between the two disks, the registry is restored from a backup that is older than both.
+    lost        The registry is lost with no backup once the second disk exists.
+    upgraded    The previous release deletes the first disk.
+    returned    The first disk is forgotten instead, and later gets its name back. Then the second tenant must be refused."""
+import tlsrig
+from tlsrig import *
+
+
+def kept(tls, name): sp.run(['cp', '-a', tls, f'{ROOT}/{name}'], check=True); return f'{ROOT}/{name}'
+def write(host, tls, data): h = guest(host, 'follow/db', tls); h.pwrite(data.ljust(4096), 0); h.flush(); h.shutdown()
+def read(host, tls):
+    try: h = guest(host, 'follow/db', tls); found = bytes(h.pread(4096, 0)).strip(); h.shutdown(); return found
+    except nbd.Error: return None
+def stop(daemon): daemon['p'].kill(); daemon['p'].wait()
+def replace_registry(backup=None):
+    stop(controllers['one'])
+    if backup: tw(f'registry restore {backup} --store {ROOT}/other')
+    controller('one', f'{ROOT}/other')
+def is_served(disk): return until(lambda: tw(f'disk show {disk}')['serving'], 30)
+
+if 'upgraded' in sys.argv: rig.BIN = tlsrig.BIN = os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY'])
+start(); tw(f'registry backup {ROOT}/early.json'); tw('disk create db --size 16M --host ash'); first = kept(issue('guest', 'db'), 'first')
+if 'postdated' in sys.argv: postdate(first, 'guest', 'db')
+write('birch', first, b'first')
+if 'returned' in sys.argv: stop(agents['ash']); replace_registry(); assert until(lambda: 'birch' in up())
+else: tw('disk delete db --force')
+if 'forgotten' in sys.argv: replace_registry(f'{ROOT}/early.json'); assert until(lambda: len(up()) == 2)
+if 'upgraded' in sys.argv:
+    rig.BIN = tlsrig.BIN = BIN; stop(controllers['one']); controller()
+    for name in ('ash', 'birch'): stop(agents[name]); agent(name)
+    assert until(lambda: len(up()) == 2)
+tw('disk create db --size 16M --host birch'); second = kept(issue('guest', 'db'), 'second'); write('birch', second, b'second')
+if 'lost' in sys.argv: replace_registry(); assert is_served('db')
+
+stranger, rightful, data = first, second, b'second'
+if 'returned' in sys.argv:
+    agent('ash'); assert until(lambda: len(items(tw('disk list'))) == 2)
+    spare = next(disk['name'] for disk in items(tw('disk list')) if disk['name'] != 'db'); assert is_served(spare)
+    tw('disk delete db --force'); tw(f'disk restore-name {spare}')
+    stranger, rightful, data = second, issue('guest', 'db'), b'first'
+assert until(lambda: all(read(host, rightful) == data for host in agents), 20), 'the rightful guest is refused'
+found = [read(host, stranger) for host in agents]
+verdict(any(found) and f'another tenant has read {found}', 'the old certificate is refused, and the new one works')
