@@ -60,7 +60,7 @@ pub use memory::{checked_word, free_memory};
 pub use overwritten::Overwritten;
 pub use overwritten::{OVERWRITTEN_FILES, OverwrittenOnDrive};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
-pub use queue::{Worker, on_blocking_thread};
+pub use queue::{Worker, on_blocking_thread, on_spare_thread};
 pub use range_lock::{Access, RangeGuard, RangeLock};
 pub use records::{Reader, Writer};
 pub use reserve::{Borrower, Reservation};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::queue::begin_request;
 use crate::units::{ByteRange, overlap};
 
 /// A lock on ranges of bytes. A write runs after every earlier request that it overlaps, and a read
@@ -92,6 +93,8 @@ impl RangeGuard {
         if self.was_free {
             return;
         }
+        // Later requests wait for this one, so its thread must go on polling it.
+        let _request = begin_request();
         loop {
             let released = self.lock.released.notified();
             if !self.lock.table.lock().must_wait(self.ticket) {

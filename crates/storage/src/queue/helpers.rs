@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,6 +14,8 @@ use super::{is_blocking, join};
 /// The most helpers of one file system. Without io_uring this is the drive's depth, and with it they
 /// mostly wait for the same locks. The value is a judgement.
 const THREADS_MAX: usize = 8;
+/// Each spare thread works for one request, so this bound is only against a runaway.
+const SPARE_THREADS_MAX: usize = 4096;
 /// How long an idle helper is kept. The value is a judgement.
 const KEEP_ALIVE: Duration = Duration::from_millis(300);
 
@@ -32,14 +35,27 @@ impl Helpers {
         if let Some(helpers) = by_device.get(&device) {
             return Ok(*helpers);
         }
-        let runtime = Builder::new_current_thread()
-            .thread_name("io-helper")
-            .max_blocking_threads(THREADS_MAX)
-            .thread_keep_alive(KEEP_ALIVE)
-            .build()?;
-        let helpers = Self(Box::leak(Box::new((runtime, Jobs::default()))));
+        let helpers = Self::new("io-helper", THREADS_MAX)?;
         by_device.insert(device, helpers);
         Ok(helpers)
+    }
+
+    /// Returns the threads for work that may wait for anything, even for a thread of any other pool.
+    pub(super) fn spare() -> Self {
+        static SPARE: LazyLock<Helpers> = LazyLock::new(|| {
+            Helpers::new("spare", SPARE_THREADS_MAX)
+                .expect("a runtime without drivers opens nothing")
+        });
+        *SPARE
+    }
+
+    fn new(name: &str, threads_max: usize) -> io::Result<Self> {
+        let runtime = Builder::new_current_thread()
+            .thread_name(name)
+            .max_blocking_threads(threads_max)
+            .thread_keep_alive(KEEP_ALIVE)
+            .build()?;
+        Ok(Self(Box::leak(Box::new((runtime, Jobs::default())))))
     }
 
     /// Runs `work` on a helper, or on this thread if that is allowed to block.
@@ -50,6 +66,13 @@ impl Helpers {
         if is_blocking() {
             return work();
         }
+        self.spawn(work).await
+    }
+
+    pub(super) async fn spawn<T: Send + 'static>(
+        self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let (runtime, jobs) = self.0;
         join(jobs.spawn(runtime.handle(), work)).await
     }

@@ -4,6 +4,12 @@
 //! that runs tasks has one more task, which submits to the ring and takes its completions. Any other
 //! thread does that itself, inside [`block_on`]. Where io_uring is not available, the same
 //! transfers are made with plain system calls.
+//!
+//! Invariant: nothing blocks a thread that has requests on its ring. Suppose that a thread makes two writes at once. The
+//! first flushes the drive, and the second needs a lock. The lock's holder is syncing a file, and so waits for every flush.
+//! If the thread blocked on that lock, nobody would see the flush end. So asynchronous code blocks only through
+//! [`unblock`], which gives the work to another thread whenever this one has requests. Clippy's `disallowed-methods`
+//! keeps [`block_on`] out of the modules that have such code, and a debug build checks each call.
 
 mod driver;
 mod helpers;
@@ -11,7 +17,7 @@ mod ring;
 mod transfer;
 mod worker;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -35,12 +41,26 @@ pub const DEPENDENT_JOBS_MAX: usize = 6;
 
 thread_local! {
     static DEPENDENT_JOBS: Arc<Semaphore> = Arc::new(Semaphore::new(DEPENDENT_JOBS_MAX));
-    static IS_BLOCKING: Cell<bool> = const { Cell::new(false) };
+    /// Present inside [`block_on`]. Each of that call's requests has a clone until its result has been taken.
+    static REQUESTS: RefCell<Option<Arc<()>>> = const { RefCell::new(None) };
 }
 
-/// Whether this thread is inside [`block_on`], and so may wait for a device.
+/// Whether this thread is inside [`block_on`], and so has no runtime to keep waiting. It may still have requests.
 pub fn is_blocking() -> bool {
-    IS_BLOCKING.get()
+    REQUESTS.with_borrow(Option::is_some)
+}
+
+/// Counts as a request of the future that this thread is blocking on, until the result is dropped. A simulation has
+/// no other thread, and makes no transfers, so nothing counts there.
+pub(crate) fn begin_request() -> Option<Arc<()>> {
+    REQUESTS
+        .with_borrow(Clone::clone)
+        .filter(|_| Ring::was_wanted())
+}
+
+/// Whether the future that this thread is blocking on has requests on its ring, or in the queue for a range.
+fn has_requests() -> bool {
+    REQUESTS.with_borrow(|it| it.as_ref().is_some_and(|it| Arc::strong_count(it) > 1))
 }
 
 /// Whether this process may use io_uring.
@@ -72,14 +92,18 @@ pub fn block_on<T>(work: impl Future<Output = T>) -> T {
             self.thread.unpark();
         }
     }
-    struct Restore(bool);
+    struct Restore(Option<Arc<()>>);
     impl Drop for Restore {
         fn drop(&mut self) {
-            IS_BLOCKING.set(self.0);
+            REQUESTS.set(self.0.take());
         }
     }
 
-    let _restore = Restore(IS_BLOCKING.replace(true));
+    debug_assert!(
+        !has_requests(),
+        "nothing blocks a thread that has requests on its ring"
+    );
+    let _restore = Restore(REQUESTS.replace(Some(Arc::new(()))));
     // The caller may be a task, whose runtime would otherwise make `work` yield to it.
     let mut work = pin!(tokio::task::unconstrained(work));
     let unpark = Arc::new(Unpark {
@@ -105,10 +129,23 @@ pub fn block_on<T>(work: impl Future<Output = T>) -> T {
 
 /// Runs `work`, which may wait for a device, on a thread that is allowed to block.
 pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if is_blocking() {
-        return work();
+    if !is_blocking() {
+        join(tidewater_blocking::spawn_blocking(work)).await
+    } else if has_requests() {
+        on_spare_thread(async { work() }).await
+    } else {
+        work()
     }
-    join(tidewater_blocking::spawn_blocking(work)).await
+}
+
+/// Runs `work` to its end on a thread that no other work is waiting for.
+pub async fn on_spare_thread<Work>(work: Work) -> Work::Output
+where
+    Work: Future<Output: Send> + Send + 'static,
+{
+    let span = tracing::Span::current();
+    let work = move || span.in_scope(|| block_on(work));
+    Helpers::spare().spawn(work).await
 }
 
 async fn join<T>(job: JoinHandle<T>) -> T {
@@ -129,7 +166,9 @@ pub async fn on_blocking_thread<Work>(work: Work) -> Work::Output
 where
     Work: Future<Output: Send> + Send + 'static,
 {
-    if is_blocking() {
+    if has_requests() {
+        return on_spare_thread(work).await;
+    } else if is_blocking() {
         return work.await;
     }
     let place = DEPENDENT_JOBS.with(Arc::clone).acquire_owned().await;
@@ -155,7 +194,9 @@ pub(crate) async fn try_on_ring(
     transfer: Transfer,
     attempt: Attempt,
 ) -> Result<io::Result<Buffer>, Box<Transfer>> {
-    match submit(transfer, attempt)?.await {
+    let completed = submit(transfer, attempt)?;
+    let _request = begin_request();
+    match completed.await {
         Ok((transfer, Some(result))) => Ok(result.map(|()| transfer.into_buffer())),
         Ok((transfer, None)) => Err(Box::new(transfer)),
         Err(error) => Ok(Err(io::Error::other(error))),
@@ -175,4 +216,30 @@ fn submit(
         driver::start_or_wake(&ring, locked);
     }
     Ok(completed)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use futures_util::future::join;
+
+    use super::*;
+    use crate::{Directory, LocalDirectory, Operation};
+
+    #[test]
+    fn work_that_blocks_may_wait_for_a_request_of_its_own_thread() {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = LocalDirectory(directory.path().to_owned());
+        let file = directory.create(Path::new("file")).unwrap();
+        let (ended, has_ended) = mpsc::channel();
+        let request = async {
+            file.submit(Operation::Read(0..4096)).await.unwrap();
+            ended.send(()).ok();
+        };
+        let waiter = unblock(move || has_ended.recv_timeout(Duration::from_secs(20)));
+        block_on(join(request, waiter)).1.unwrap();
+    }
 }

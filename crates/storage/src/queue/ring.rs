@@ -91,6 +91,11 @@ impl Ring {
         RING.with(|ring| ring.get()?.clone())
     }
 
+    /// Whether this thread has ever tried to make a transfer.
+    pub(super) fn was_wanted() -> bool {
+        RING.with(|ring| ring.get().is_some())
+    }
+
     fn new() -> io::Result<Self> {
         // Linux 5.19 can leave completions until the thread's next system call, and not interrupt it.
         let ring = (IoUring::builder()

@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures_util::future::join;
 use tidewater_device::{Buffer, SECTOR_BYTES};
-use tokio::sync::oneshot;
 
 use super::Checksums;
 use super::damage::sectors_in;
@@ -18,7 +17,7 @@ use super::table::{self, PAGE_BLOCKS, Page, UNKNOWN, sums_of};
 use crate::log::frame::zeroes;
 use crate::storage::{
     Access, Completion, File, Mismatch, Operation, UnsyncedWrites, Witness, block_on, is_blocking,
-    is_media_error, is_out_of_space, on_blocking_thread, unblock,
+    is_media_error, is_out_of_space, on_blocking_thread, on_spare_thread, unblock,
 };
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, pieces, within};
 
@@ -31,16 +30,6 @@ struct Edge {
     old: Buffer,
     /// The checksum that the block had, unless it is a bad sector.
     found: Option<u32>,
-}
-
-/// Starts `work` on a thread of its own. A pool's threads might all be waiting for it.
-fn on_new_thread<T: Send + 'static>(
-    work: impl Future<Output = T> + Send + 'static,
-) -> io::Result<oneshot::Receiver<T>> {
-    let (done, outcome) = oneshot::channel();
-    let thread = std::thread::Builder::new().name("judge".into());
-    thread.spawn(move || drop(done.send(block_on(work))))?;
-    Ok(outcome)
 }
 
 impl Checksums {
@@ -198,16 +187,12 @@ impl Checksums {
             if found != right {
                 let judge = || Box::pin(Arc::clone(&self).read_and_judge(bytes.clone()));
                 let has_runtime = tokio::runtime::Handle::try_current().is_ok();
-                data = match is_blocking() {
+                data = match (has_runtime, is_blocking()) {
                     // Blocking here would neglect the caller's other reads, which a write may be queued behind.
-                    true if has_runtime => match on_new_thread(judge()) {
-                        Ok(judged) => judged.await.map_err(io::Error::other)??,
-                        Err(_) => block_on(judge())?,
-                    },
+                    (true, true) => on_spare_thread(judge()).await?,
                     // The simulation has no other thread, and polls every request itself.
-                    true => block_on(judge())?,
-                    false if !has_runtime => judge().await?,
-                    false => on_blocking_thread(judge()).await?,
+                    (true, false) | (false, true) => on_blocking_thread(judge()).await?,
+                    (false, false) => judge().await?,
                 };
             }
             let wanted = within(&bytes, blocks.start * BLOCK_BYTES);
@@ -237,7 +222,7 @@ impl Checksums {
                 return Arc::clone(&self.file).submit(write).await;
             }
             // The intent is dropped first, so nobody reads what a failed write has left before it is unproven.
-            let intent = self.open_for_write(blocks)?;
+            let intent = self.open_for_write(blocks).await?;
             let concerns_damage = self.write(intent, bytes, parts, durably).await?;
             drop(range);
             if concerns_damage {
@@ -247,13 +232,14 @@ impl Checksums {
         })
     }
 
-    fn open_for_write(&self, blocks: BlockRange) -> io::Result<Intent> {
+    async fn open_for_write(self: &Arc<Self>, blocks: BlockRange) -> io::Result<Intent> {
         let mut intent = self.intend_write(blocks);
         if !intent.to_open.is_empty() {
             if !is_blocking() {
                 return Err(io::ErrorKind::WouldBlock.into());
             }
-            self.open_blocks(std::mem::take(&mut intent.to_open))?;
+            let (this, runs) = (Arc::clone(self), std::mem::take(&mut intent.to_open));
+            Box::pin(unblock(move || this.open_blocks(runs))).await?;
         }
         Ok(intent)
     }
@@ -387,7 +373,10 @@ impl Checksums {
         if self.skips_change() {
             return work();
         }
-        let mut intent = block_on(async { self.open_for_write(blocks) })?;
+        let mut intent = self.intend_write(blocks);
+        if !intent.to_open.is_empty() {
+            self.open_blocks(std::mem::take(&mut intent.to_open))?;
+        }
         intent.is_writing = true;
         work()?;
         intent.is_writing = false;

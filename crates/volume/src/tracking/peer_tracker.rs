@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesOrdered;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_device::Buffer;
 use tidewater_ownership::CopyId;
 use tokio::sync::Notify;
 
@@ -302,7 +301,7 @@ impl PeerTracker {
     async fn read_instant(
         &self,
         copy_batch: &CopyBatch,
-        snapshot: &SnapshotReader,
+        snapshot: &Arc<SnapshotReader>,
         turns: &CopyQueue,
     ) -> io::Result<Vec<WriteOp>> {
         for hole in &copy_batch.holes {
@@ -315,10 +314,9 @@ impl PeerTracker {
             if let WriteOp::Data { data, .. } = &mut write
                 && snapshot.saved_in(&bytes).next().is_some()
             {
-                *data = snapshot
-                    .read_with_marks(bytes)
-                    .map_err(io::Error::other)?
-                    .into();
+                let snapshot = Arc::clone(snapshot);
+                let saved = unblock(move || snapshot.read_with_marks(bytes)).await;
+                *data = saved.map_err(io::Error::other)?.into();
             }
             writes.push(write);
         }
@@ -341,16 +339,20 @@ impl PeerTracker {
         let runs = copy_batch.data.iter().map(|run| self.bytes(*run));
         let reads = runs.flat_map(|run| pieces(run, request_bytes)).map(read);
         let reads: Vec<_> = reads.collect::<FuturesOrdered<_>>().try_collect().await?;
-        // Salvaging blocks, so it begins only when no other read holds a range of the image.
-        let to_write = |(read, bytes): (io::Result<Buffer>, ByteRange)| {
+        let mut writes = Vec::with_capacity(reads.len());
+        for (read, bytes) in reads {
             let offset = bytes.start;
             let data = match read {
                 Ok(data) => data.freeze(),
-                Err(error) => (self.image.salvage(bytes, error)?).ok_or(rustix::io::Errno::IO)?,
+                Err(error) => {
+                    let image = Arc::clone(&self.image);
+                    let salvaged = unblock(move || image.salvage(bytes, error)).await?;
+                    salvaged.ok_or(rustix::io::Errno::IO)?
+                }
             };
-            Ok(WriteOp::Data { offset, data })
-        };
-        reads.into_iter().map(to_write).collect()
+            writes.push(WriteOp::Data { offset, data });
+        }
+        Ok(writes)
     }
 
     fn bytes(&self, blocks: BlockRange) -> ByteRange {
