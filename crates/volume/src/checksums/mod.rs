@@ -86,7 +86,7 @@ pub struct Checksums {
     table_salt: u64,
     /// Holds a block and its checksum together. Its ranges are numbers of blocks.
     ranges: Arc<RangeLock>,
-    upkeep: Mutex<Upkeep>,
+    upkeep: Upkeep,
     settling: Mutex<()>,
     log: Mutex<Log>,
     /// The lock is never held over I/O.
@@ -144,7 +144,7 @@ impl Checksums {
             table: table.map_or_else(OnceLock::new, OnceLock::from),
             table_salt: last.table_salt,
             ranges: Arc::default(),
-            upkeep: Mutex::default(),
+            upkeep: Upkeep::default(),
             settling: Mutex::default(),
             log: Mutex::new(log),
             state: Arc::new(Mutex::new(state)),

@@ -1,14 +1,17 @@
 //! The work beside guests' requests: settling, merging into the table, proving and repairing.
 //! Every function here blocks, unless it says otherwise.
+//!
+//! A guest may be waiting for a close or a repair, so those wait for only one step of the other work. Suppose that a
+//! sweep has 300,000 pages to merge when its agent is stopped. It ends with the page at hand, and the log keeps the rest.
 
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_device::Buffer;
 
 use super::log::{Log, Settlement, SumsEntry, runs_of};
@@ -32,9 +35,17 @@ const ENTRY_CHANGES_MAX: usize = 4096;
 /// An idle disk keeps one part in this many of the pending checksums that a busy one may have.
 const IDLE_SHARE: usize = 64;
 
-/// How far the work has got.
+/// Lets one thread at a time do this work.
 #[derive(Debug, Default)]
 pub(super) struct Upkeep {
+    progress: Mutex<Progress>,
+    /// How many of the threads that wait for the lock may have a guest waiting for them.
+    urgent_waiters: AtomicUsize,
+}
+
+/// How far the work has got.
+#[derive(Debug, Default)]
+struct Progress {
     rounds: u64,
     /// The page at which the sweep goes on, and the block at which proving does.
     merged_to: u64,
@@ -88,7 +99,7 @@ impl Checksums {
 
     /// Stores everything and closes every block. No file changes afterwards, even if this fails.
     pub(crate) fn close(&self) -> io::Result<()> {
-        let Ok(mut upkeep) = self.lock_upkeep() else {
+        let Ok(mut upkeep) = self.interrupt_upkeep() else {
             return Ok(());
         };
         upkeep.is_closed = true;
@@ -118,11 +129,19 @@ impl Checksums {
         log.offer(&*self.directory, entries);
     }
 
-    fn lock_upkeep(&self) -> io::Result<MutexGuard<'_, Upkeep>> {
-        let upkeep = self.upkeep.lock();
+    fn lock_upkeep(&self) -> io::Result<MutexGuard<'_, Progress>> {
+        let upkeep = self.upkeep.progress.lock();
         Ok(Some(upkeep)
             .filter(|it| !it.is_closed)
             .ok_or(VolumeError::Closed)?)
+    }
+
+    /// Like [`Checksums::lock_upkeep`], but a sweep gives way.
+    fn interrupt_upkeep(&self) -> io::Result<MutexGuard<'_, Progress>> {
+        self.upkeep.urgent_waiters.fetch_add(1, Ordering::Relaxed);
+        let upkeep = self.lock_upkeep();
+        self.upkeep.urgent_waiters.fetch_sub(1, Ordering::Relaxed);
+        upkeep
     }
 
     /// Makes the list of damaged blocks durable. The caller holds no range.
@@ -243,8 +262,8 @@ impl Checksums {
     }
 
     /// Merges pending checksums into the table until only `kept` are left. It writes no page twice.
-    fn sweep(&self, upkeep: &mut Upkeep, kept: usize) -> io::Result<()> {
-        let start = upkeep.merged_to;
+    fn sweep(&self, upkeep: &mut MutexGuard<'_, Progress>, kept: usize) -> io::Result<()> {
+        let (start, round) = (upkeep.merged_to, upkeep.rounds);
         for mut rest in [start..u64::MAX, 0..start] {
             loop {
                 let state = self.state.lock();
@@ -258,9 +277,21 @@ impl Checksums {
                 rest.start = pages.end.min(rest.end);
                 upkeep.merged_to = rest.start;
                 self.merge(pages.start..rest.start)?;
+                if self.upkeep.urgent_waiters.load(Ordering::Relaxed) > 0 {
+                    // The waiter may log the pages so far as merged.
+                    self.sync_table()?;
+                    MutexGuard::bump(upkeep);
+                    if upkeep.is_closed || upkeep.rounds != round {
+                        return Ok(());
+                    }
+                }
             }
         }
-        // A page that is lost all the same shows that by its generation.
+        self.sync_table()
+    }
+
+    /// A page that is lost all the same shows that by its generation.
+    fn sync_table(&self) -> io::Result<()> {
         self.table.get().map_or(Ok(()), |table| table.sync())
     }
 
@@ -404,7 +435,7 @@ impl Checksums {
     /// No checksum is known for such a block. So `data` must be from a copy that has checked it, that has every write
     /// from before the damage was found, and that has none which this image has yet to get.
     pub fn accept_current(&self, block: u64, data: &[u8], may_replace: bool) -> io::Result<bool> {
-        let _upkeep = self.lock_upkeep()?;
+        let _upkeep = self.interrupt_upkeep()?;
         let blocks = BlockRange::single(block);
         let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
         let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
@@ -456,7 +487,7 @@ impl Checksums {
     /// The data may come from any copy at any time, because the checksum decides. The disk's contents do not
     /// change, so no log, replica or snapshot needs to hear of this. A crash leaves the block listed as damaged.
     pub fn repair(&self, block: u64, data: Bytes) -> io::Result<bool> {
-        let _upkeep = self.lock_upkeep()?;
+        let _upkeep = self.interrupt_upkeep()?;
         let blocks = BlockRange::single(block);
         let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
         let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
