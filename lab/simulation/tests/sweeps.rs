@@ -74,7 +74,7 @@ fn a_close_ends_a_sweep_and_keeps_every_checksum() {
         let read = || volume.image().read(offset..offset + BLOCK_BYTES);
         assert!(read().unwrap() == DATA);
         disk.damage(Path::new("image"), offset);
-        if offset / STRIDE_BYTES % 111 == 0 {
+        if offset.is_multiple_of(111 * STRIDE_BYTES) {
             assert!(read().is_err());
         }
     }
