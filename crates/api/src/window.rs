@@ -46,6 +46,10 @@ enum Word {
     /// An hour and a minute, and whether `pm` or `am` followed them.
     Clock(i8, i8, Option<bool>),
     To,
+    /// Each of the days that are named, or every day if none is.
+    Daily,
+    /// A comma or an `and` that follows a time.
+    And,
 }
 
 impl Window {
@@ -59,7 +63,7 @@ impl Window {
         let zoned = (text.rsplit_once(char::is_whitespace))
             .and_then(|(rest, last)| Some((rest, zone(last.trim_matches(['(', ')']))?)));
         let (rest, zone) = zoned.unwrap_or((&text, default_zone));
-        let (mut days, mut hours) = ([false; 7], None);
+        let (mut before, mut after, mut hours) = ([false; 7], [false; 7], None);
         let words = words(rest)?;
         let mut rest = &words[..];
         while !rest.is_empty() {
@@ -71,9 +75,15 @@ impl Window {
                     rest @ ..,
                 ]
                 | [Word::Days(first, last), rest @ ..] => {
+                    let days = if hours.is_none() {
+                        &mut before
+                    } else {
+                        &mut after
+                    };
                     (0..=(last + 7 - first) % 7).for_each(|step| days[(first + step) % 7] = true);
                     rest
                 }
+                [Word::Daily | Word::And, rest @ ..] => rest,
                 [
                     Word::Clock(1..=12, _, None),
                     Word::To,
@@ -105,11 +115,7 @@ impl Window {
         }
         let (opens, closes) = hours.unwrap_or_default();
         Ok(Self {
-            days: if days.contains(&true) {
-                days
-            } else {
-                [true; 7]
-            },
+            days: opening_days(before, after, closes <= opens, &words)?,
             opens,
             closes,
             zone,
@@ -134,6 +140,34 @@ impl Window {
             Some(at(day, self.opens)?..at(last, self.closes)?)
         })
         .find(|open| open.end > moment.max(open.start))
+    }
+}
+
+/// The days on which a window opens, given those that were named `before` and `after` its hours.
+fn opening_days(
+    before: [bool; 7],
+    after: [bool; 7],
+    passes_midnight: bool,
+    words: &[Word],
+) -> Result<[bool; 7], BadWindow> {
+    let bad = |why: &str| Err(BadWindow(why.to_owned()));
+    let opens_at_24 = (words.windows(2)).any(|it| it == [Word::Clock(24, 0, None), Word::To]);
+    let names_next_days = (0..7).all(|day| before[day] == after[(day + 1) % 7]);
+    let closing_days = if passes_midnight {
+        names_next_days
+    } else {
+        before == after
+    };
+    match (before.contains(&true), after.contains(&true)) {
+        (false, false) => Ok([true; 7]),
+        _ if opens_at_24 => bad(
+            "midnight may be the start or the end of a day, so write 00:00 and the day that begins then",
+        ),
+        (false, true) => Ok(after),
+        (true, false) => Ok(before),
+        // As in `Friday 11pm to 1am Saturday`.
+        (true, true) if closing_days && !words.contains(&Word::And) => Ok(before),
+        (true, true) => bad("it has days on both sides of its hours, so give several windows"),
     }
 }
 
@@ -207,7 +241,7 @@ fn time(word: Word) -> Result<Time, BadWindow> {
 
 fn words(text: &str) -> Result<Vec<Word>, BadWindow> {
     let text = text.to_lowercase().replace(".m.", "m");
-    let is_filler = |c: char| c.is_whitespace() || ",&/.:".contains(c);
+    let is_filler = |c: char| c.is_whitespace() || ".:".contains(c);
     let (mut words, mut rest) = (Vec::new(), text.trim_start_matches(is_filler));
     while let Some(first) = rest.chars().next() {
         let continues = |c: char| match first {
@@ -221,12 +255,13 @@ fn words(text: &str) -> Result<Vec<Word>, BadWindow> {
         let number = clock(word).map(|(hour, minute)| Word::Clock(hour, minute, None));
         match (word, words.last_mut()) {
             ("am" | "pm", Some(Word::Clock(_, _, half @ None))) => *half = Some(word == "pm"),
-            ("and" | "from" | "on" | "every" | "h", _) => {}
+            ("and" | "," | "&" | "/", Some(Word::Clock(..))) => words.push(Word::And),
+            ("and" | "," | "&" | "/" | "from" | "on" | "every" | "h", _) => {}
             ("-" | "to" | "until" | "till" | "through" | "thru", _) => words.push(Word::To),
-            ("daily" | "nightly" | "everyday" | "day", _) => words.push(Word::Days(0, 6)),
+            ("daily" | "nightly" | "everyday" | "day", _) => words.push(Word::Daily),
             ("weekday" | "weekdays", _) => words.push(Word::Days(0, 4)),
             ("weekend" | "weekends", _) => words.push(Word::Days(5, 6)),
-            ("midnight", _) => words.push(Word::Clock(0, 0, None)),
+            ("midnight", _) => words.push(Word::Clock(24, 0, None)),
             ("noon", _) => words.push(Word::Clock(12, 0, Some(true))),
             _ => words.push(day.or(number).ok_or_else(|| {
                 let whole = rest.split_whitespace().next().unwrap_or(word);
@@ -288,6 +323,13 @@ mod tests {
             ("Sat, Sun", "Sat,Sun 00:00-00:00 UTC"),
             ("Fri-Mon 20-24 utc+2", "Mon,Fri,Sat,Sun 20:00-00:00 +02:00"),
             ("Tues & Thurs 12am-noon -0330", "Tue,Thu 00:00-12:00 -03:30"),
+            ("Friday 11pm to 1am Saturday", "Fri 23:00-01:00 UTC"),
+            ("Mon-Fri 22:00 to 06:00 Tue-Sat Europe/Berlin", nights),
+            ("nightly 22-06, Mon-Fri Europe/Berlin", nights),
+            ("Mon-Fri daily 22-06 Europe/Berlin", nights),
+            ("Sat 2am to 4am Sat", "Sat 02:00-04:00 UTC"),
+            ("midnight to 4am", "daily 00:00-04:00 UTC"),
+            ("Sat 10pm-midnight", "Sat 22:00-00:00 UTC"),
             ("every day 1:30-5:00 Z", "daily 01:30-05:00 UTC"),
         ] {
             let window = typed.parse::<Window>().unwrap();
@@ -307,6 +349,12 @@ mod tests {
             ("22:00-06:00 Europe/Berln", "\"europe/berln\""),
             ("1-2 3-4", "several windows"),
             ("Fri 22:00 - Mon 06:00", "several windows"),
+            ("weekdays 22:00-06:00 and weekends", "both sides"),
+            ("Fri 22:00-06:00, Sat", "both sides"),
+            ("Fri 22:00-06:00 Sun", "both sides"),
+            ("Fri 1am to 3am Sat", "both sides"),
+            ("Fri midnight to 2am", "the start or the end"),
+            ("Sat 24:00-02:00", "the start or the end"),
             ("Mon ☂", "\"☂\""),
         ] {
             let refusal = typed.parse::<Window>().unwrap_err().to_string();
