@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use jiff::fmt::rfc2822::DateTimeParser;
-use reqwest::{Client, Url};
+use reqwest::header::{CONTENT_TYPE, DATE, LOCATION};
+use reqwest::{Client, StatusCode, Url};
 use serde_json::{Value, json};
 use tidewater_api::Alert;
 use tidewater_transport::Security;
@@ -99,7 +100,7 @@ async fn deliver(
         let Err(error) = async { post(&client.build()?, url, firing, resolved).await }.await else {
             return Ok(());
         };
-        let causes = std::iter::successors(Some(&error as &dyn Error), |it| (*it).source());
+        let causes = std::iter::successors(Some(&*error as &dyn Error), |it| (*it).source());
         failures.push(Vec::from_iter(causes.map(ToString::to_string)).join(": "));
     }
     failures.dedup();
@@ -115,7 +116,7 @@ async fn post(
     url: &Url,
     firing: &Labelled,
     resolved: &[&Alert],
-) -> reqwest::Result<()> {
+) -> Result<(), Box<dyn Error + Send + Sync>> {
     let base = url.as_str().trim_end_matches('/');
     let health = client
         .get(format!("{base}/-/healthy"))
@@ -130,14 +131,24 @@ async fn post(
     let request = client
         .post(format!("{base}/api/v2/alerts"))
         .timeout(PUSH_TIMEOUT);
-    request.json(&body).send().await?.error_for_status()?;
-    Ok(())
+    let answer = request.json(&body).send().await?;
+    let header = |name| answer.headers().get(name).and_then(|it| it.to_str().ok());
+    // An Alertmanager answers 200 with no page. A proxy's redirection or its form to log in has delivered nothing.
+    let is_page = header(CONTENT_TYPE).is_some_and(|it| it.starts_with("text/html"));
+    match (answer.status(), header(LOCATION)) {
+        (StatusCode::OK, _) if !is_page => Ok(()),
+        (status, Some(to)) => Err(format!(
+            "it answered {status} and named {to:?}, so give --alertmanager the address that takes alerts"
+        ))?,
+        (StatusCode::OK, _) => Err("it answered with a web page, as no Alertmanager does")?,
+        (status, None) => Err(format!("it answered {status}"))?,
+    }
 }
 
 /// The time on the server's clock, if its answer gives one.
 fn date_of(answer: &reqwest::Response) -> Option<Timestamp> {
     DateTimeParser::new()
-        .parse_timestamp(answer.headers().get(reqwest::header::DATE)?)
+        .parse_timestamp(answer.headers().get(DATE)?)
         .ok()
 }
 
