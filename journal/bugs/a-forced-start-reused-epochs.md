@@ -1,6 +1,6 @@
 # A forced start reused epochs while the clock was behind
 
-Date: 2027-01-08. Status: fixed, but for the case at the end. Found by torture, with `--mix rollbacks` and seed 3549333092.
+Date: 2027-01-08. Status: fixed. Found by torture, with `--mix rollbacks` and seed 3549333092.
 
 A forced start under a registry in doubt raises the disk's epoch to the number of the generation, which is the time in milliseconds. One disk had been started so, and had changed hands a few times since.
 Then the machine with its owner and the embedded registry was emptied, while the controller's clock was behind the earlier generation. The new generation was only one above the last, and so seven below the disk's epoch.
@@ -29,4 +29,7 @@ The test is `a_lost_registry_does_not_order_two_forced_starts_by_their_clocks`.
 ## The older owner alone
 
 That last case was filed as a limit, and a second reader found the argument wanting. It shows that ash cannot know of the later start, but grants that the cluster could ask the operator, which is safe.
-Nor need every lost registry do so. Ash knows that it was itself forced to start past a replica that it has not heard from since. The story shows the old data with `alone`, and that needs no slow clock. No fix was tried.
+Nor need every lost registry do so. Ash knows that it was itself forced to start past a replica that it has not heard from since. The story shows the old data with `alone`, and that needs no slow clock.
+
+Since 2027-01-10 every such owner waits for an operator once the registry is lost, whoever else answers. That replaces the comparison of two histories. A failover and a waiver leave the same note as a forced start, and
+they allow the same history, since the copy that was passed over can be forced later. So those disks wait too. A guest whose owner has kept running is not disturbed.

@@ -99,16 +99,6 @@ impl Gaps {
         (self.0.iter().filter(is_failover)).any(|gap| gap.after < position)
     }
 
-    /// Returns whether this history has skipped the last forced start in `other`, and never knew of it. Only the
-    /// controllers' clocks then say which of the two came later.
-    pub(crate) fn has_missed_start_in(&self, other: &Self) -> bool {
-        let last = other.0.iter().rfind(|gap| gap.is_overruled);
-        last.is_some_and(|&Gap { until: start, .. }| {
-            let skips = |gap: &Gap| gap.after.epoch < start && start <= gap.until;
-            !self.0.iter().any(|gap| Some(gap) == last) && self.0.iter().any(skips)
-        })
-    }
-
     /// Returns whether a copy at `position` holds writes that the owner has skipped.
     pub fn contain(&self, position: Position) -> bool {
         self.0

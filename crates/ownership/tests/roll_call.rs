@@ -628,11 +628,13 @@ fn a_lost_registry_does_not_order_two_forced_starts_by_their_clocks() {
         (started, answer)
     };
     let (remembering, ash) = start(&lost, ASH, 1_800_000_000_000);
-    let unproven = Wait::Operator(Obstacle::Unproven(host(ASH)));
-    for (record, wait) in [(&lost, Some(unproven)), (&remembering, None)] {
+    for record in [&lost, &remembering] {
         let answers = [ash.clone(), start(record, BIRCH, 1_700_000_000_000).1];
-        assert_eq!(settle(&lost, COLD, &answers, Answered).wait, wait);
+        let wait = settle(&lost, COLD, &answers, Answered).wait;
+        assert!(matches!(wait, Some(Wait::Operator(_))), "{wait:?}");
     }
+    let forced = Wait::Operator(Obstacle::Forced(host(ASH)));
+    assert_eq!(settle(&lost, COLD, &[ash], Answered).wait, Some(forced));
 }
 
 #[test]

@@ -187,6 +187,11 @@ pub enum Obstacle {
     /// Nothing confirms a host's word that it owns the disk.
     #[error("{0} says that it owns the disk, and cannot prove it")]
     Unproven(HostName),
+    /// The registry was lost, and an operator had once let the owner go on without another copy.
+    #[error(
+        "the disk was once started without one of its copies, and the registry that knew whether {0} was its last owner is lost"
+    )]
+    Forced(HostName),
     /// A possible successor of the owner has been deleted or lost.
     #[error("the replica on {0} is gone, and may have taken the disk over first")]
     SuccessorGone(HostName),

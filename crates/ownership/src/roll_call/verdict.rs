@@ -130,20 +130,18 @@ impl DiskRecord {
             && !self.doubts(owner)
             && self.epoch_of(owner) >= self.known_epoch().max(Epoch::UNINITIALIZED.next())
             && !self.may_have_successor(owner, call)
-            && !self.has_rival_start(owner, call)
+            && !self.may_have_rival_start(owner)
     }
 
-    /// Returns whether the registry was lost, and another copy that still owns the disk may have been forced to start
-    /// after `owner`, under a slower clock.
-    fn has_rival_start(&self, owner: &Answer, call: &RollCall) -> bool {
+    /// Returns whether the registry was lost, and an operator had once let `owner` go on without another copy.
+    ///
+    /// That copy may have been forced to start since, and may be on a host that nobody remembers. If both answer, only
+    /// the controllers' clocks would say which start came later.
+    fn may_have_rival_start(&self, owner: &Answer) -> bool {
         self.is_hearsay()
-            && self.copies_in_use(call).any(|other| {
-                other.location != owner.location
-                    && other.may_predate_registry
-                    && other.is_live()
-                    && other.has_owned()
-                    && owner.notes.gaps.has_missed_start_in(&other.notes.gaps)
-            })
+            && !self.was_approved(owner)
+            && owner.may_predate_registry
+            && owner.notes.gaps.has_overruled_since(Epoch::UNINITIALIZED)
     }
 
     /// Returns whether a replica may have taken the disk from `owner`, and the record forgotten it.
@@ -226,8 +224,8 @@ impl DiskRecord {
         {
             return Some(Obstacle::Unproven(claimant.location.host.clone()));
         }
-        if self.has_rival_start(owner, call) {
-            return Some(Obstacle::Unproven(owner.location.host.clone()));
+        if self.may_have_rival_start(owner) {
+            return Some(Obstacle::Forced(owner.location.host.clone()));
         }
         let has_later_epoch = |other: &Answer| {
             other.furthest.epoch > epoch || (other.has_owned() && other.epochs.won >= epoch)
