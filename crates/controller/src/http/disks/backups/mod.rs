@@ -5,8 +5,11 @@ mod end;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use futures_util::future::join_all;
 use tidewater_api::{BackupSubject, ListedBackup, backup_export};
-use tidewater_ownership::{BackupChange, BackupState, Change, DiskId, DiskName, DiskRecord};
+use tidewater_ownership::{
+    BackupChange, BackupState, Change, CopyLocation, DiskId, DiskName, DiskRecord,
+};
 use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
@@ -29,25 +32,29 @@ async fn list_backups(
     State(controller): Shared,
     Path(disk): Path<DiskName>,
 ) -> Reply<Vec<ListedBackup>> {
-    let listed = controller.read_current(|cluster| {
-        let backups = cluster.record(&disk)?.backups.iter().map(|backup| {
-            let state = match backup.state {
-                BackupState::Beginning => "beginning",
-                BackupState::Open(_) => "open",
-                BackupState::Ended => "ended",
-                BackupState::GivenUp => "given_up",
-            };
-            let export = backup_export(&disk, backup.id);
-            ListedBackup {
-                name: backup.name.clone(),
-                since: backup.since.clone(),
-                state: state.to_owned(),
-                uri: (backup.exporter()).map(|at| disks::uri(cluster, &at.host, export)),
-            }
-        });
-        Ok(backups.collect())
+    let record = controller.read_current(|cluster| Ok(cluster.record(&disk)?.value.clone()));
+    let record = record.await?;
+    // Only its host knows whether an export has outlasted a restart or an evacuation.
+    let checks = (record.backups.iter()).map(|backup| end::is_gone(&controller, &record, backup));
+    let backups = record.backups.iter().zip(join_all(checks).await);
+    let listed = backups.map(|(backup, is_gone)| {
+        let state = match backup.state {
+            BackupState::Beginning => "beginning",
+            BackupState::Open(_) if !is_gone => "open",
+            BackupState::Ended => "ended",
+            BackupState::Open(_) | BackupState::GivenUp => "given_up",
+        };
+        let uri = |at: &CopyLocation| {
+            controller.read_briefly(|it| disks::uri(it, &at.host, backup_export(&disk, backup.id)))
+        };
+        ListedBackup {
+            name: backup.name.clone(),
+            since: backup.since.clone(),
+            state: state.to_owned(),
+            uri: backup.exporter().filter(|_| !is_gone).map(uri),
+        }
     });
-    listed.await.map(Json)
+    Ok(Json(listed.collect()))
 }
 
 /// Returns the records of the disks that `subject` stands for, by name.
