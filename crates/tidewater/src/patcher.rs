@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
@@ -133,7 +133,8 @@ impl Patcher {
             &mut Command::new(&self.script),
             &self.script.to_string_lossy(),
         )
-        .await;
+        .await
+        .map(|why| why + line_ends_of(&self.script));
         if failure.is_none() && !self.reboot.trim().is_empty() {
             self.write_note(&turn, Progress::Rebooting(this_boot()))?;
             failure = failure_of(Command::new("sh").args(["-c", &self.reboot]), "the reboot").await;
@@ -164,6 +165,18 @@ impl Patcher {
             &json,
             PUBLIC_MODE,
         )?)
+    }
+}
+
+/// Names the cause of a failure that Windows line ends in `script` would explain. The kernel then looks for an
+/// interpreter whose name ends in a carriage return, and says only that there is no such file.
+fn line_ends_of(script: &Path) -> &'static str {
+    let text = fs::read(script).unwrap_or_default();
+    match text.split(|byte| *byte == b'\n').next() {
+        Some(line) if line.ends_with(b"\r") => {
+            ". It has Windows line ends (CRLF), so save it with LF"
+        }
+        _ => "",
     }
 }
 
