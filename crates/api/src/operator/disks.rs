@@ -70,8 +70,11 @@ pub struct Disk {
     pub serving: bool,
     /// Set while the disk is not safe to serve without a silent host, or an operator's choice.
     pub waiting: Option<Waiting>,
-    /// The space that the owner's sparse image takes up.
+    /// The space that the owner's sparse image takes up. If that is unknown, this is the disk's size.
     pub allocated_bytes: u64,
+    /// Whether the owner's copy is lost, or its host has not reported it to this controller.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_allocation_unknown: bool,
     /// `thick` or `sparse`, unless the disk is thin. Every copy of a thick disk takes the disk's whole size.
     #[serde(default, skip_serializing_if = "Provisioning::is_thin")]
     #[schema(value_type = String)]

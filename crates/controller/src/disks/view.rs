@@ -38,6 +38,12 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             None => leftovers.extend(leftover(cluster, record, location, role)),
         }
     }
+    let allocated_bytes = match record.epoch {
+        Epoch::UNINITIALIZED if !record.is_written_off() => {
+            Some(owner.map_or(0, |copy| copy.allocated_bytes))
+        }
+        _ => owner.and_then(known_allocation),
+    };
     Disk {
         name: record.name.clone(),
         id: record.id,
@@ -65,7 +71,8 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         moving: record.moving.as_ref().map(|job| job.id),
         serving: cluster.is_serving(record),
         waiting: cluster.waiting(record).cloned(),
-        allocated_bytes: owner.map_or(0, |copy| copy.allocated_bytes),
+        allocated_bytes: allocated_bytes.unwrap_or(record.size_bytes),
+        is_allocation_unknown: allocated_bytes.is_none(),
         write_bytes_per_second: owner
             .filter(|_| cluster.is_up(&record.owner.host))
             .map_or(0, |copy| copy.write_bytes_per_second),
@@ -74,6 +81,11 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         filling: cluster.filling(record).cloned(),
         recovered_from: None,
     }
+}
+
+/// The space that a copy takes, unless its host cannot find or open it.
+fn known_allocation(copy: &CopyReport) -> Option<u64> {
+    (copy.state != CopyState::Missing && !copy.is_unreadable).then_some(copy.allocated_bytes)
 }
 
 fn attachment_state(record: &DiskRecord, attachment: &Attachment) -> AttachmentState {
@@ -184,8 +196,7 @@ fn leftover(
     (is_unheard || (report.is_some() && !cluster.is_gone(location))).then(|| Leftover {
         host: location.host.clone(),
         path: path(cluster, record, location),
-        allocated_bytes: (report.filter(|it| it.state != CopyState::Missing && !it.is_unreadable))
-            .map(|copy| copy.allocated_bytes),
+        allocated_bytes: report.and_then(known_allocation),
         is_discarded: role == Role::Discarded,
     })
 }

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_api::{AlertKind, Revocation, Waiting};
-use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Move, Role};
+use tidewater_ownership::{
+    CopyLocation, Difference, DiskId, DiskRecord, HostName, Mode, Move, Role,
+};
 
 use super::guest_alerts::{check_guests, check_machines};
 use super::planned;
@@ -282,11 +284,30 @@ fn check_standby_rack(
     {
         let message = format!(
             "{disk} on {owner} and its standby on {host} are both in rack {rack}, so one \
-             failure could take both. Move the disk to another rack, or remove the standby and \
-             add it in another"
+             failure could take both. Move the disk to another rack, or {}",
+            renewing_standby(record)
         );
         firing.about_disk(AlertKind::StandbySharesRack, record, host, message);
     }
+}
+
+/// The command that gives the disk a standby like the one that it had, which was in `mode` if that is known.
+fn adding_standby(record: &DiskRecord, mode: Option<Mode>) -> String {
+    let add = format!("tidewater standby add {}", record.name);
+    match mode {
+        Some(Mode::Sync) => format!("`{add} --sync`"),
+        Some(Mode::Async) => format!("`{add}`"),
+        None => format!("`{add} --sync`, without `--sync` if the disk need not fail over"),
+    }
+}
+
+/// The advice to replace the disk's standby.
+fn renewing_standby(record: &DiskRecord) -> String {
+    let mode = record.standby.as_ref().map(|standby| standby.mode);
+    format!(
+        "remove the standby and run {}",
+        adding_standby(record, mode)
+    )
 }
 
 fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
@@ -297,8 +318,9 @@ fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
         let disk = &record.name;
         let host = &lost.host;
         let message = format!(
-            "{disk} has lost its standby on {host}. Run `tidewater standby add \
-             {disk}`, or `tidewater standby remove {disk}` if it needs none"
+            "{disk} has lost its standby on {host}. Run {}, or `tidewater standby remove {disk}` \
+             if it needs none",
+            adding_standby(record, lost.mode)
         );
         firing.about_disk(AlertKind::StandbyLost, record, host, message);
     }
@@ -371,12 +393,15 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
     }
 }
 
-/// Alerts on each disk that was written off and has a move's destination. No host reports such a
-/// disk's owner as missing, unless the removed host has returned.
+/// Alerts on each disk that was written off, until it is served again or deleted. No host reports such a disk's owner
+/// as missing, unless the removed host has returned.
 fn check_written_off_disks(cluster: &Cluster, firing: &mut Firing) {
-    let keeping = cluster.catalog.records(&cluster.catalog.index.keeping);
-    for record in keeping.filter(|record| record.is_written_off()) {
-        if copying_move(record).is_some() {
+    let ownerless = cluster.catalog.records(&cluster.catalog.index.ownerless);
+    for record in ownerless.filter(|record| record.is_written_off() && !record.deleted) {
+        let is_untold = !cluster.catalog.hosts.contains_key(&record.owner.host)
+            && cluster.catalog.is_settled(record)
+            && cluster.waiting(record).is_none();
+        if is_untold || copying_move(record).is_some() {
             let advice = advice_for_lost_owner(cluster, record);
             let host = &record.owner.host;
             let message = format!("{} was written off with {host}. {advice}", record.name);
@@ -434,7 +459,14 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
 }
 
 fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
-    if cluster.is_known_down(host) && !cluster.is_off_on_purpose(host) {
+    // The cordon of a failed patch is nobody's wish that the host be off.
+    let has_failed =
+        || (cluster.catalog.hosts.get(host)).is_some_and(|it| it.is_cordoned_for_patch);
+    let is_expected = || {
+        cluster.is_off_on_purpose(host)
+            && (!has_failed() || cluster.catalog.rollouts.explain_silence(host))
+    };
+    if cluster.is_known_down(host) && !is_expected() {
         let mut message = format!(
             "{host} has stopped reporting. Check its agent and its network{}",
             advice_for_owned_disks(cluster, host)
@@ -512,7 +544,7 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
     let advice = match record.role(copy.copy) {
         Some(Role::Owner) => advice_for_lost_owner(cluster, record),
         Some(Role::Standby) => {
-            "If it does not catch up, remove the standby and add it again".to_owned()
+            format!("If it does not catch up, {}", renewing_standby(record))
         }
         Some(Role::Incoming) => {
             "If it does not catch up, abort the move and start it again".to_owned()

@@ -30,7 +30,11 @@ impl Row for Disk {
         cells![
             self.name,
             show_size(self.size_bytes),
-            show_size(self.allocated_bytes),
+            if self.is_allocation_unknown {
+                "unknown".to_owned()
+            } else {
+                show_size(self.allocated_bytes)
+            },
             self.owner,
             self.epoch,
             disk_state(self),
@@ -44,7 +48,10 @@ impl Row for Disk {
 impl ForPeople for Disk {
     fn for_people(&self) -> String {
         let size = show_size(self.size_bytes);
-        let used = show_size(self.allocated_bytes);
+        let used = match self.is_allocation_unknown {
+            true => "an unknown part".to_owned(),
+            false => show_size(self.allocated_bytes),
+        };
         let listed = |hosts: &[HostName]| {
             let names: Vec<_> = hosts.iter().map(HostName::as_str).collect();
             (!names.is_empty()).then(|| names.join(", "))
