@@ -338,8 +338,9 @@ pub struct Report {
     pub differing: Vec<DifferingReplica>,
 }
 
-/// The most addresses in a report. A server has a handful.
-pub const ADDRESSES_MAX: usize = 64;
+/// The most addresses in a report. A server has a handful, or some hundreds if it holds its tenants' too. A list of
+/// this length may have been cut, so its machine may have any address.
+pub const ADDRESSES_MAX: usize = 4096;
 
 /// How many of the latest arrivals a host keeps. It is a judgement of how many hosts usually join or
 /// return between a snapshot of the registry and its restore.

@@ -79,7 +79,7 @@ class Rollout:
     "Plays the orchestrator, whose patch is a power cut. It records each view and each patch, and `judge` reads only that record."
     def __init__(self, max_out, max_down, flags):
         self.max_out, self.max_down, self.flags = max_out, max_down, flags
-        self.views, self.patches, self.workers, self.locks = [], [], {}, {name: threading.Lock() for name in (*RACKS, 'ctl')}
+        self.disturbed, self.views, self.patches, self.workers, self.locks = set(), [], [], {}, {name: threading.Lock() for name in (*RACKS, 'ctl')}
         self.before, line = tw('disk list'), f'rollout start --no-reboot --label pool=main --max-out {max_out} --max-down {max_down} {flags}'
         def state(): return places(tw('disk list')), [host['cordoned'] for host in tw('host list')], len(tw('rollout list')), tw('move list --active')
         before = state(); judge(161, command(f'{line} --dry-run').code == 0 and state() == before, 'a dry run failed, or changed something')
@@ -95,13 +95,22 @@ class Rollout:
 
     def run(self):
         end, rollout = now() + ROLLOUT_SECONDS, None
-        while now() < end and (not rollout or rollout['state'] == 'running'):
+        while now() < end and (not rollout or rollout['state'] in ('running', 'halted')):
             time.sleep(0.1); began, rollout, disks = now(), get(ctl, f'rollouts/{self.id}'), get(ctl, 'disks')
             if not (rollout and disks): rollout = None; continue
             self.views.append((began, now(), rollout, disks))
+            if rollout['state'] == 'halted': self.go_on([host['name'] for host in rollout['hosts'] if host['state'] == 'failed'])
             for name in (host['name'] for host in rollout['hosts'] if host['state'] == 'ready'):
                 if name not in self.workers or not self.workers[name].is_alive(): self.workers[name] = background(self.patch, name)
         for worker in self.workers.values(): worker.join()
+
+    def go_on(self, failed):
+        "Only a fault after a host's patch may have failed it, and so have halted the rollout."
+        for name in failed:
+            backs = [back for patched, _, back in self.patches if patched == name]
+            judge(156, backs and any(node in (name, 'ctl') and at > backs[0] for node, at in list(self.disturbed)), f'{name} has failed for no cause')
+            eventually(lambda name=name: command(f'rollout done {self.id} --host {name}').code == 0)
+        judge(156, failed, 'the rollout has halted, and no host has failed'); eventually(lambda: command(f'rollout resume {self.id}').code == 0)
 
     def disturb(self, chance, is_over):
         "Makes twelve faults at most, mostly on hosts that are draining or receiving."
@@ -111,7 +120,7 @@ class Rollout:
             names = [name for name in (*RACKS, 'ctl', 'ctl', 'ctl', *moving, *moving) if not self.locks[name].locked()]
             name, seconds = chance.choice(names), chance.uniform(0.3, 3); host = agents.get(name, ctl)
             with self.locks[name]:
-                say(kind, 'of', name)
+                say(kind, 'of', name); self.disturbed.add((name, now() + seconds))
                 if kind == 'kill': host.kill(); time.sleep(seconds); host.start()
                 if kind == 'pause': host.signal(signal.SIGSTOP); time.sleep(seconds); host.signal(signal.SIGCONT)
                 if kind == 'partition': host.drop(); time.sleep(seconds); host.reconnect()

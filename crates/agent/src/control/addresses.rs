@@ -13,8 +13,13 @@ use tidewater_api::agent::ADDRESSES_MAX;
 pub(super) const INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) fn find() -> Vec<IpAddr> {
-    let all = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
-    let reachable = all.filter(|it| !it.is_loopback() && !it.is_link_local());
+    let Ok(all) = if_addrs::get_if_addrs() else {
+        // An empty list would say that nothing runs here. A full one says that anything may.
+        return vec![Ipv4Addr::UNSPECIFIED.into(); ADDRESSES_MAX];
+    };
+    let reachable = all
+        .into_iter()
+        .filter(|it| !it.is_loopback() && !it.is_link_local());
     let addresses = of_containers()
         .into_iter()
         .chain(reachable.map(|it| it.ip()));

@@ -26,4 +26,6 @@ pub(crate) use power_off::{
 };
 pub(crate) use removal::removal_steps;
 pub(crate) use retiring::has_retiring_copies;
-pub(crate) use view::{host, racks, status, unsafe_reasons};
+pub(crate) use view::{
+    describe_obstacles, host, is_safe_to_power_off, racks, status, unsafe_reasons,
+};

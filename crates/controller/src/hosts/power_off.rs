@@ -232,10 +232,13 @@ fn left_behind<'a>(
             && !cluster.is_off_on_purpose(other)
     };
     // An attached disk has guests only on the hosts of its attachments. Any other may have them anywhere.
-    let plain = retired().filter(|(record, _)| record.attachments.live().is_empty());
-    let anywhere = plain.take(1).flat_map(|_| cluster.catalog.hosts.keys());
+    let plain = move || retired().filter(|(record, _)| record.attachments.live().is_empty());
+    let anywhere = (plain().take(1))
+        .flat_map(|_| cluster.catalog.hosts.keys())
+        .filter(is_unheard)
+        .filter(move |other| !plain().all(|(record, _)| is_fenced(record, other)));
     let attached = retired().flat_map(|(record, _)| record.attachments.live());
-    let unheard = (anywhere.chain(attached.map(|it| &it.host))).filter(is_unheard);
+    let unheard = anywhere.chain(attached.map(|it| &it.host).filter(is_unheard));
     lent.chain(uninformed.map(|other| (Obstacle::Uninformed, other.as_str())))
         .chain(unheard.map(|other| (Obstacle::Unheard, other.as_str())))
         .map(|(obstacle, name)| (obstacle, Some(name)))
@@ -274,12 +277,18 @@ fn may_miss_owner(cluster: &Cluster, record: &Versioned<DiskRecord>, other: &Hos
         || has_record;
     let attachments = &record.attachments;
     let has_lost_disk = (!attachments.live().is_empty() && attachments.on(other).is_none())
+        || is_fenced(record, other)
         || cluster.host_status(other).is_some_and(|status| {
             status.failing_guests.contains(&record.name) || status.means_namesake(record)
         });
     // A host that is up can have no session with an owner that does not serve.
     let could_show = cluster.is_serving(record) || !cluster.is_up(other);
     could_show && !knows_owner && !has_lost_disk && !cluster.is_waived(other)
+}
+
+/// Whether the disk's guest on `host` has been fenced, and so needs nothing of any other host.
+fn is_fenced(record: &DiskRecord, host: &HostName) -> bool {
+    record.attached.contains(host) && record.attachments.on(host).is_none()
 }
 
 /// Whether a run of the disk on `host` may not have ended. Only libvirt can show that one over TCP has, or that

@@ -45,7 +45,7 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         protocol_version: entry.protocol_version,
         cordoned: entry.cordoned || cluster.catalog.emptying(name).is_some(),
         slow: crate::health::describe_host(cluster, name),
-        safe_to_power_off: hosts::power_off_obstacles(cluster, name).next().is_none(),
+        safe_to_power_off: is_safe_to_power_off(cluster, name),
         unsafe_reasons: Vec::new(),
         disks,
         standbys,
@@ -65,8 +65,36 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
     }
 }
 
-/// What keeps `host` from being powered off, in words for the operator.
+/// Whether an operator may power `host` off.
+pub(crate) fn is_safe_to_power_off(cluster: &Cluster, host: &HostName) -> bool {
+    hosts::power_off_obstacles(cluster, host).next().is_none()
+        && unfinished_patch(cluster, host).is_none()
+}
+
+/// Why an operator may not, in words.
 pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> {
+    let patch = unfinished_patch(cluster, host).into_iter();
+    patch.chain(describe_obstacles(cluster, host)).collect()
+}
+
+/// Describes the patch that a power cut might leave half installed on `host`. It is no obstacle to a rollout, whose
+/// own worker reboots the host.
+fn unfinished_patch(cluster: &Cluster, host: &HostName) -> Option<String> {
+    let rollout = cluster.catalog.rollouts.holding(host);
+    match rollout.map(|it| (it.id(), it.turn(host))) {
+        Some((id, turn)) if turn.has_gone_down() => Some(format!("rollout {id} is patching it")),
+        Some((_, turn)) if turn.may_be_patching() => None,
+        _ => (cluster.catalog.hosts.get(host)?.is_cordoned_for_patch).then(|| {
+            format!(
+                "its patch has failed or was skipped, and may still be running (if it is not, run \
+                 `tidewater host cordon {host}`)"
+            )
+        }),
+    }
+}
+
+/// What depends on `host`, in words for the operator.
+pub(crate) fn describe_obstacles(cluster: &Cluster, host: &HostName) -> Vec<String> {
     let mut obstacles = BTreeMap::<Obstacle, Vec<&str>>::new();
     for (obstacle, disk) in hosts::power_off_obstacles(cluster, host) {
         let disks = obstacles.entry(obstacle).or_default();

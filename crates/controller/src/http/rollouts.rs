@@ -202,11 +202,13 @@ async fn take(
 ) -> ApiResult<()> {
     // A new leader must hear from the hosts before it can tell that one is safe.
     await_rollout(controller, id, |cluster, it| {
-        cluster.fleet.has_long_listened() || facts(cluster, it, host).is_safe
+        let is_known =
+            || facts(cluster, it, host).is_safe && rollout::draft(cluster, it).doubt().is_none();
+        cluster.fleet.has_long_listened() || is_known()
     })
     .await;
     let command = rollout::change(controller, caller, id, |cluster, draft| {
-        let hindrance = || hosts::unsafe_reasons(cluster, host).join("; ");
+        let hindrance = || hosts::describe_obstacles(cluster, host).join("; ");
         draft.take(host, request, facts(cluster, draft.stored, host), hindrance)
     });
     command.await

@@ -15,6 +15,7 @@ pub(crate) struct Baseline {
     pub faulty_drives: usize,
     /// How many controllers and members of etcd worked on it.
     pub seats: usize,
+    /// The addresses of the controllers and members of etcd that may be on it.
     pub addresses: Vec<IpAddr>,
     /// The id of its data directory.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -141,13 +141,13 @@ impl Turn {
     }
 
     /// Whether the host has been taken or has fallen silent, and is not back.
-    pub(super) fn has_gone_down(&self) -> bool {
+    pub(crate) fn has_gone_down(&self) -> bool {
         matches!(self.stage, Stage::Down | Stage::Patched) || self.worker.is_some()
     }
 
     /// What becomes of the turn in a registry that has gone back, if its host was handed out. That patch may be long
-    /// over, or may still run. So the host keeps its place and its worker, and nothing more is done for it until the
-    /// rollout runs again.
+    /// over, or may still run. So the host keeps its place and its worker, until somebody reports that patch, or
+    /// it has had as long as a patch may take.
     pub(super) fn in_doubt(&self) -> Option<Self> {
         matches!(self.stage, Stage::Ready | Stage::Down).then(|| Self {
             stage: Stage::Clearing,

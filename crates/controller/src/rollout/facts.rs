@@ -1,15 +1,33 @@
 //! What the records and the reports say about a host that a rollout has out.
 
+use jiff::Timestamp;
 use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
 
 use super::baseline::Baseline;
-use super::machine::Facts;
+use super::entries::Stage;
+use super::machine::{Draft, Facts, Silence};
 use super::stored::Stored;
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
 use crate::hosts::{self, Obstacle};
 use crate::{disks, standbys};
+
+/// Begins a step of `rollout`.
+pub(crate) fn draft<'a>(cluster: &Cluster, rollout: Stored<'a>) -> Draft<'a> {
+    let is_silent = |host: &&HostName| {
+        !cluster.is_up(host)
+            && cluster.catalog.hosts.contains_key(*host)
+            && !cluster.is_off_on_purpose(host)
+    };
+    let silence = |host: &HostName| Silence {
+        host: host.clone(),
+        is_certain: cluster.is_known_down(host) && !cluster.fleet.is_still_gathering(cluster.now),
+    };
+    let watched =
+        (rollout.hosts_in(&[Stage::Done])).take_while(|_| !rollout.entry.state.is_final());
+    Draft::new(rollout, Timestamp::now()).knowing(watched.filter(is_silent).map(silence).collect())
+}
 
 pub(crate) fn facts(cluster: &Cluster, rollout: Stored, host: &HostName) -> Facts {
     let status = cluster.host_status(host);
@@ -57,7 +75,7 @@ fn present(cluster: &Cluster, host: &HostName) -> Baseline {
         boot: status.agent.as_ref().map_or(0, |agent| agent.boot),
         faulty_drives: faulty.len(),
         seats: hosts::working_seats(cluster, host),
-        addresses: status.addresses.clone(),
+        addresses: hosts::control_plane::seat_addresses(cluster, host),
         directory: status.agent.as_ref().map(|agent| agent.directory),
         drives: working.iter().filter_map(|it| it.id).collect(),
         is_port_open: (cluster.fleet.inspections.get(host)).is_some_and(|it| it.is_port_open),

@@ -7,7 +7,7 @@
 //! - `baseline` is what a host must have again after its patch, and `inspection` gathers new evidence of that.
 //! - `steering` gives the scheduler its `input`, and stores its choices of destinations as `puts`.
 //! - `standbys` excuses the standbys that stay on a host through its reboot.
-//! - `stops` keeps a rollout that has stopped from running again because the registry has gone back.
+//! - `stops` ends the rollouts of a registry that has gone back.
 //! - `strays` returns the disks that the scheduler has no home for.
 //! - `task` runs all of that on the leader. `view` and `alerts` show it, with its `outlook`.
 //!
@@ -35,12 +35,12 @@ mod view;
 pub(crate) use alerts::{announce, check_rollouts, is_hindered};
 pub(crate) use baseline::Baseline;
 pub(crate) use entries::{JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn};
-pub(crate) use facts::facts;
+pub(crate) use facts::{draft, facts};
 pub(crate) use inspection::{Inspection, inspect_if_failed};
 pub(crate) use outlook::Outlook;
 pub(crate) use start::{propose, store};
 pub(crate) use steering::dry_run;
-pub(crate) use stops::{has_taken_effect, last_stop, paused_by_restore, recall_stop};
+pub(crate) use stops::{ended_by_restore, has_taken_effect, last_stop, recall_stop};
 pub(crate) use stored::{RolloutChange, Rollouts, Stored};
 pub(crate) use task::{Signals, change, run};
 pub(crate) use view::{show, summary};

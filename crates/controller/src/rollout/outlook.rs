@@ -161,7 +161,7 @@ fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String
             // A standby is excused only once its host has a place.
             let is_clear =
                 facts.is_safe || (facts.is_empty && !super::standbys::are_due(rollout, turn));
-            let mut reasons = (!is_clear).then(|| hosts::unsafe_reasons(cluster, host))?;
+            let mut reasons = (!is_clear).then(|| hosts::describe_obstacles(cluster, host))?;
             let has = |it| hosts::power_off_obstacles(cluster, host).any(|(kind, _)| kind == it);
             if has(Obstacle::Server) {
                 let advice = "migrate any server that has no volume in Tidewater yourself";

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jiff::Timestamp;
 use tidewater_api::{Rollout, RolloutState};
 use tokio::time::Instant;
 
@@ -126,7 +125,7 @@ async fn step(
     commit(controller, |cluster| {
         decide(
             cluster,
-            Draft::new(cluster.catalog.rollouts.get(id).ok()?, Timestamp::now()),
+            super::draft(cluster, cluster.catalog.rollouts.get(id).ok()?),
         )
     })
     .await

@@ -1,8 +1,8 @@
-//! Keeps a rollout that has stopped from running again because the registry has gone back.
+//! Ends the rollouts of a registry that has gone back, because they no longer know which hosts have been patched.
 //!
-//! `registry restore` knows that it goes back, and pauses every rollout. A store that is put back by other means
+//! `registry restore` knows that it goes back, and cancels every rollout. A store that is put back by other means
 //! looks like one that has only restarted, after which a rollout must go on. So each *stop* has a number, and the
-//! hosts keep the latest with a proof. A report that has a later one than the registry pauses the rollouts before it
+//! hosts keep the latest with a proof. A report that has a later one than the registry cancels the rollouts before it
 //! is applied, and no host is handed out without a report.
 
 use jiff::Timestamp;
@@ -30,12 +30,12 @@ pub(crate) fn last_stop(catalog: &Catalog) -> Option<RolloutStop> {
 }
 
 /// The next update that follows from a stop which `report` proves and the registry lacks. The stop itself is taken
-/// in last, once no rollout runs.
+/// in last, once every rollout has ended.
 pub(crate) fn recall_stop(cluster: &Cluster, report: &Report) -> Option<RegistryUpdate> {
     let (catalog, stop) = (cluster.catalog, report.standing?.last_stop?);
     (stop.number > catalog.rollouts.last_stop()).then_some(())?;
     (catalog.generation.as_ref()?.rollout_stop(stop.number) == stop).then_some(())?;
-    let running = (catalog.rollouts.all()).find_map(|it| Some((it, paused(it.entry)?)));
+    let running = (catalog.rollouts.all()).find_map(|it| Some((it, ended(it.entry)?)));
     Some(match running {
         Some((rollout, entry)) => {
             let turns = rollout.parts.turns.iter();
@@ -50,22 +50,24 @@ pub(crate) fn recall_stop(cluster: &Cluster, report: &Report) -> Option<Registry
     })
 }
 
-/// The value with which a backup's entry is restored, if that is a running rollout or the turn of a host that was
+/// The value with which a backup's entry is restored, if that is a rollout which has not ended, or the turn of a host that was
 /// handed out.
-pub(crate) fn paused_by_restore(key: &str, json: &RawValue) -> Option<Box<RawValue>> {
+pub(crate) fn ended_by_restore(key: &str, json: &RawValue) -> Option<Box<RawValue>> {
     if key.starts_with(&Turn::key("")) {
         return to_raw_value(&serde_json::from_str::<Turn>(json.get()).ok()?.in_doubt()?).ok();
     }
     key.strip_prefix(&RolloutEntry::key(""))?;
-    to_raw_value(&paused(&serde_json::from_str(json.get()).ok()?)?).ok()
+    to_raw_value(&ended(&serde_json::from_str(json.get()).ok()?)?).ok()
 }
 
-/// What becomes of `entry` in a registry that has gone back, if it is running.
-fn paused(entry: &RolloutEntry) -> Option<RolloutEntry> {
-    let reason = "the registry was restored, and may not know all that has been patched";
-    (entry.state == RolloutState::Running).then(|| RolloutEntry {
-        state: RolloutState::Paused,
+/// What becomes of `entry` in a registry that has gone back, if it has not ended.
+fn ended(entry: &RolloutEntry) -> Option<RolloutEntry> {
+    let reason = "the registry was restored, and may not know all that has been patched. Start a new rollout for the \
+                  hosts that still need it";
+    (!entry.state.is_final()).then(|| RolloutEntry {
+        state: RolloutState::Cancelled,
         reason: Some(reason.to_owned()),
+        ended_at: Some(Timestamp::now()),
         ..entry.clone()
     })
 }

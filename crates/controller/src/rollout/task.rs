@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jiff::Timestamp;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -47,7 +46,7 @@ pub(crate) async fn change(
 ) -> ApiResult<()> {
     let _guard = controller.rollouts.changing.lock().await;
     let decision = |cluster: &Cluster| {
-        let mut draft = Draft::new(cluster.catalog.rollouts.get(id)?, Timestamp::now());
+        let mut draft = super::draft(cluster, cluster.catalog.rollouts.get(id)?);
         command(cluster, &mut draft)?;
         let going_down = draft.hosts_going_down();
         let update = update::of(cluster, draft);
@@ -108,7 +107,7 @@ async fn advance(controller: &Controller) -> ApiResult<Duration> {
         let step = |cluster: &Cluster| {
             let began = Instant::now();
             let stored = cluster.catalog.rollouts.get(&id).ok()?;
-            let mut draft = Draft::new(stored, Timestamp::now());
+            let mut draft = super::draft(cluster, stored);
             draft.advance(|host| facts(cluster, stored, host));
             work += began.elapsed();
             (!draft.is_unchanged()).then(|| update::of(cluster, draft))

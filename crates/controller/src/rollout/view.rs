@@ -96,7 +96,7 @@ fn duration(seconds: f64) -> Option<SignedDuration> {
 fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollout {
     let (entry, now) = (rollout.entry, Timestamp::now());
     let (draft, outlook) = (
-        Draft::new(rollout, now),
+        super::draft(cluster, rollout),
         outlook.filter(|_| !entry.state.is_final()),
     );
     let hindered = BTreeMap::from_iter(
@@ -197,7 +197,7 @@ fn usual_wait(cluster: &Cluster, draft: &Draft, host: &HostName) -> Option<Strin
                 "it was ready, so its patch may have begun. If it has not, run `tidewater rollout skip {id} --host {host}`"
             ));
         }
-        Stage::Clearing => draft.closure(),
+        Stage::Clearing => draft.closure().or_else(|| draft.doubt()),
         Stage::Draining if draft.entry.state != RolloutState::Running => return draft.closure(),
         Stage::Patched => return facts().lack.map(str::to_owned),
         _ => None,

@@ -101,8 +101,8 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
     generation.identity = "a backup".to_owned();
     entries.retain(|key, json| !is_move_under_way(key, json));
     for (key, json) in &mut entries {
-        if let Some(paused) = crate::rollout::paused_by_restore(key, json) {
-            *json = paused;
+        if let Some(ended) = crate::rollout::ended_by_restore(key, json) {
+            *json = ended;
         }
     }
 

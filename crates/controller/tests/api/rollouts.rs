@@ -163,7 +163,8 @@ async fn nothing_goes_out_before_the_window_and_the_estimate_includes_the_wait()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_evacuated_host_stays_cordoned_a_removed_one_is_skipped_and_a_restore_pauses() {
+async fn an_evacuated_host_stays_cordoned_a_removed_one_is_skipped_and_a_restore_ends_the_rollout()
+{
     patiently(async {
         let mut cluster = Cluster::start(Kind::Embedded).await;
         cluster.create("db", "ash").await;
@@ -197,14 +198,14 @@ async fn an_evacuated_host_stays_cordoned_a_removed_one_is_skipped_and_a_restore
         let client = &cluster.client;
         assert_eq!(
             client.rollout(&id).await.unwrap().state,
-            RolloutState::Paused
+            RolloutState::Cancelled
         );
-        client.resume_rollout(&id).await.unwrap();
+        assert_refused(client.resume_rollout(&id).await, "has ended");
         client
             .finish_host(&id, &name("ash"), &FinishHost::default())
             .await
             .unwrap();
-        until(async || client.rollout(&id).await.ok()?.ended_at).await;
+        host_in(&cluster, &id, RolloutHostState::Done).await;
         assert!(cluster.host("ash").await.cordoned);
     })
     .await;
@@ -391,7 +392,7 @@ async fn a_ready_host_is_offered_again_after_a_silence_and_is_cordoned_if_it_is_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restored_turn_excuses_no_standby_and_is_not_handed_out_until_the_rollout_resumes() {
+async fn a_restored_turn_excuses_no_standby_and_is_not_handed_out_again() {
     patiently(async {
         let mut cluster = Cluster::start(Kind::Embedded).await;
         cluster.create("db", "ash").await;
@@ -405,11 +406,16 @@ async fn a_restored_turn_excuses_no_standby_and_is_not_handed_out_until_the_roll
         let backup = cluster.backup().await;
         cluster.restore(Some(&backup)).await;
         until(async || (!cluster.record("db").await.has_excused_standby()).then_some(())).await;
-        assert_refused(take(&cluster, &id, "birch").await, "paused");
+        assert_refused(take(&cluster, &id, "birch").await, "cancelled");
+        assert_refused(cluster.client.resume_rollout(&id).await, "has ended");
 
-        cluster.client.resume_rollout(&id).await.unwrap();
-        let turn = host_in(&cluster, &id, RolloutHostState::Down).await;
+        // Its patch may still be running, so the host stays closed until its worker has reported.
+        let turn = host_in(&cluster, &id, RolloutHostState::Draining).await;
         assert_eq!(turn.worker.as_deref(), Some("test"));
+        assert_refused(
+            cluster.client.start_move(&move_to("db", "birch")).await,
+            "birch",
+        );
     })
     .await;
 }
@@ -494,6 +500,70 @@ async fn a_host_is_not_handed_out_while_a_vm_there_may_have_a_controller() {
         assert!(why.contains("a VM still runs there"), "{why}");
         cluster.agent("ash").script(|_| {});
         host_in(&cluster, &id, RolloutHostState::Ready).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_that_dies_after_its_patch_halts_the_rollout_under_a_new_leader_too() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        let id = start(&cluster, &["ash", "birch"], RolloutOptions::default()).await;
+        let canary = host_in(&cluster, &id, RolloutHostState::Ready).await.name;
+        cluster.client.pause_rollout(&id).await.unwrap();
+        let patched = FinishHost::default();
+        (cluster.client.finish_host(&id, &canary, &patched).await).unwrap();
+        host_in(&cluster, &id, RolloutHostState::Done).await;
+        cluster.kill_controllers().await;
+        cluster.agent(canary.as_str()).stop().await;
+        cluster.start_controllers().await;
+
+        // The new leader does not know yet whether the canary is down.
+        cluster.client.resume_rollout(&id).await.unwrap();
+        let halted = until(async || {
+            let rollout = cluster.client.rollout(&id).await.ok()?;
+            assert!((rollout.hosts.iter()).all(|it| it.state != RolloutHostState::Ready));
+            (rollout.state == RolloutState::Halted).then_some(rollout)
+        });
+        assert!(halted.await.reason.unwrap().contains("stopped reporting"));
+        assert_eq!(
+            host_in(&cluster, &id, RolloutHostState::Failed).await.name,
+            canary
+        );
+        until(async || cluster.alert(AlertKind::HostDown).await).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_is_not_safe_to_power_off_during_its_patch_nor_after_that_has_failed() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let (client, ash) = (&cluster.client, name("ash"));
+        let id = start(&cluster, &["ash"], RolloutOptions::default()).await;
+        until(async || take(&cluster, &id, "ash").await.ok()).await;
+        let is_unsafe_for = async |cause: &str| {
+            let host = client.host(&ash).await.unwrap();
+            assert!(!host.safe_to_power_off && !cluster.host("ash").await.safe_to_power_off);
+            assert!(host.unsafe_reasons[0].contains(cause), "{host:?}");
+        };
+        is_unsafe_for("is patching it").await;
+        let failure = FinishHost {
+            failure: Some("no".to_owned()),
+            worker: None,
+        };
+        client.finish_host(&id, &ash, &failure).await.unwrap();
+        is_unsafe_for("its patch has failed").await;
+        client.cordon_host(&ash).await.unwrap();
+        until(async || {
+            client
+                .host(&ash)
+                .await
+                .ok()?
+                .safe_to_power_off
+                .then_some(())
+        })
+        .await;
     })
     .await;
 }

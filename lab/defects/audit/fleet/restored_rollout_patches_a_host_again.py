@@ -1,5 +1,5 @@
-"""The registry is backed up while a rollout's host is ready. That host is patched, and the registry is then restored. Once the rollout has been
-resumed, it must not hand the host out again. With `control`, the backup is taken after the patch."""
+"""The registry is backed up while a rollout's host is ready. That host is patched, and the registry is then restored. The rollout must have
+ended, must refuse to be resumed, and must hand no host out again. With `control`, the backup is taken after the patch."""
 from fleet_rig import *
 
 add_host('ash'); add_host('birch'); start_controller()
@@ -11,6 +11,7 @@ tw(f'rollout take {rollout} --host {first}'); tw(f'rollout done {rollout} --host
 if IS_CONTROL: tw(f'registry backup {ROOT}/backup.json')
 power_off('controller'); sh(f'rm -r {ROOT}/registry/store'); tw(f'registry restore {ROOT}/backup.json --store {ROOT}/registry/store')
 power_on('controller'); await_hosts()
-await_('the resumption', lambda: run(f'rollout resume {rollout}').returncode == 0)
-await_('its turn', lambda: turn(rollout, first)['state'] in ('ready', 'done'))
-verdict(run(f'rollout take {rollout} --host {first}').returncode == 0, f'{first} was handed out twice', f'{first} was handed out once')
+is_resumed = run(f'rollout resume {rollout}').returncode == 0
+taken = until(lambda: [it for it in hosts if run(f'rollout take {rollout} --host {it}').returncode == 0], 10)
+state = tw(f'rollout show {rollout}')['state']
+verdict(is_resumed or taken or state != 'cancelled', f'the restored rollout is {state}, and has handed out {taken}', f'{first} was handed out once')

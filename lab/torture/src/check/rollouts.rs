@@ -20,10 +20,12 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
                 patches.any(|it| it.host == host && it.span.end < span.end)
             };
             // No patch fails here, and none is skipped. A host of a cancelled rollout may be given back untaken.
-            let is_untrue = shown.hosts_in(&["failed", "skipped"]).count() > 0
+            let is_rightly_failed = |host| may_have_fallen_silent(history, rollout, host, *span);
+            let is_untrue = shown.hosts_in(&["skipped"]).count() > 0
+                || !shown.hosts_in(&["failed"]).all(is_rightly_failed)
                 || (shown.state != "cancelled" && !shown.hosts_in(&["done"]).all(was_reported))
                 || (shown.state == "completed"
-                    && shown.hosts_in(&["done"]).count() < shown.hosts.len());
+                    && shown.hosts_in(&["done", "failed"]).count() < shown.hosts.len());
             if is_untrue {
                 findings.add(Breach::RolloutFaked, span.end, || format!("{shown:?}"));
             }
@@ -46,6 +48,27 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
             }
         }
     }
+}
+
+/// Whether a fault can have silenced `host` between its patch and the look at `seen`. Another host's fault cannot.
+fn may_have_fallen_silent(
+    history: &History,
+    rollout: &RolloutHistory,
+    host: &str,
+    seen: Span,
+) -> bool {
+    let is_other_host = |node: &str| {
+        node != host && (rollout.sightings[0].value.hosts.iter()).any(|it| it.name == node)
+    };
+    let mut patches = rollout.patches.iter();
+    patches.any(|patch| {
+        patch.host == host
+            && history.faults.iter().any(|fault| {
+                patch.span.end < fault.span.end.min(seen.end)
+                    && fault.span.start < seen.end
+                    && !fault.node.as_deref().is_some_and(is_other_host)
+            })
+    })
 }
 
 /// The limit that was passed by handing out the host of `patch`, if one was.

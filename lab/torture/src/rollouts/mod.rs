@@ -150,12 +150,21 @@ fn attend(harness: &Harness, nemesis: &Nemesis, host: &str, mut random: Rng) -> 
         let _patching = harness.patching.read();
         let seen = (harness.history.lock().rollouts.values())
             .filter_map(|it| it.sightings.last())
-            .find(|it| it.value.shows(host, &["draining", "ready", "down"]))
+            .find(|it| {
+                it.value.shows(host, &["draining", "ready", "down"])
+                    || (it.value.shows(host, &["failed"]) && !it.value.has_ended())
+            })
             .cloned();
         let Some(Seen { span, value: shown }) = seen else {
             harness.doors.lock().shut.remove(host);
             continue;
         };
+        if shown.shows(host, &["failed"]) {
+            // A fault has silenced the host after its patch. This is refused until it is back.
+            harness.doors.lock().shut.remove(host);
+            run(harness, &format!("rollout done {} --host {host}", shown.id));
+            continue;
+        }
         // Guests stay for some seconds, in which the host must not be handed out.
         if random.u8(..40) == 0 {
             harness.doors.lock().shut.insert(host.into());

@@ -4,9 +4,11 @@
 //! majority of etcd and a controller would still work without it, and without every host before it that could go
 //! down too. So all hosts that are called safe at one moment can be powered off together.
 
+mod place;
 mod survey;
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,8 @@ use crate::store::{HostEntry, RegistryUpdate};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct ControlPlane {
     seats: Vec<Seat>,
+    /// Whether the seats have been looked for. Until then any host may have one.
+    is_located: bool,
     /// When the probe of the seats began, and the registry's revision then.
     probed: Option<(Seconds, Revision)>,
     /// The hosts with a seat that nothing else keeps on, in the order in which that came about. Each has the run of
@@ -38,6 +42,7 @@ pub(crate) struct ControlPlane {
 struct Seat {
     service: Service,
     address: String,
+    place: place::Place,
     /// The hosts on whose machines it may run. There is at most one, unless a host reports an address that is another's.
     hosts: BTreeSet<HostName>,
     /// The hosts that were known to have its address.
@@ -192,7 +197,9 @@ fn need_for_vms(cluster: &Cluster, host: &HostName) -> Option<String> {
 fn need_for_seats(cluster: &Cluster, host: &HostName) -> Option<String> {
     let plane = &cluster.fleet.control_plane;
     let is_overlooked = survey::has_overlooked(cluster, host);
-    if !plane.has_seat(host) && !is_overlooked {
+    if !plane.is_located {
+        return Some("the controllers and etcd have yet to be looked for".to_owned());
+    } else if !plane.has_seat(host) && !is_overlooked {
         return None;
     } else if plane.rests_on(host).is_some() {
         return indispensable(cluster, cluster.catalog.rollouts.holding(host), host);
@@ -426,6 +433,13 @@ pub(crate) fn is_planned_trouble(cluster: &Cluster, trouble: &str) -> bool {
                 .iter()
                 .any(|host| cluster.catalog.rollouts.is_patching(host))
     })
+}
+
+/// The addresses of the seats that may be on `host`, by which the next leader finds those while the host is down.
+pub(crate) fn seat_addresses(cluster: &Cluster, host: &HostName) -> Vec<IpAddr> {
+    let places = (cluster.fleet.control_plane.seats.iter()).map(|seat| &seat.place);
+    let here = places.filter(|place| place.evidence(cluster, host).is_some());
+    here.flat_map(|place| &place.addresses).copied().collect()
 }
 
 /// How many controllers and members of etcd work on `host`.

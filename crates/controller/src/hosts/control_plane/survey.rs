@@ -1,7 +1,6 @@
 //! Finds the host of each controller and member of etcd, and asks each whether it works.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -9,6 +8,7 @@ use tidewater_api::wire::{base_url, http_client_with};
 use tidewater_ownership::HostName;
 use tokio::time::{sleep, timeout};
 
+use super::place::{Evidence, Place, boot_of};
 use super::{ControlPlane, Seat, Service, could_go, rank};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
@@ -18,8 +18,6 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
 /// A seat that takes longer than this to answer does not work. The election's probes allow as long.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Every machine has these addresses, so a cluster that uses them is a trial on one.
-const EVERY_MACHINES: [&str; 3] = ["127.0.0.1", "::1", "localhost"];
 
 /// Runs for as long as this controller leads.
 pub(crate) async fn run(controller: &Controller) {
@@ -27,15 +25,22 @@ pub(crate) async fn run(controller: &Controller) {
     let (mut located_for, mut seats) = (None, Vec::new());
     // An open connection outlasts an expired certificate or a closed port, and no client could use such a controller.
     let client = http_client_with(&controller.security, |it| it.pool_max_idle_per_host(0));
+    let mut places = BTreeMap::new();
     loop {
         let changes = controller
             .read_briefly(|it| (it.fleet.stamp().clock, it.fleet.attention.address_changes));
         let services = services(controller);
-        if located_for.replace((changes, services.clone())) != located_for {
-            seats = locate(controller, services);
+        let found = services.iter().map(|(_, address)| async {
+            let place = Place::find(address, *address == controller.address, places.get(address));
+            (address.clone(), place.await)
+        });
+        places = BTreeMap::from_iter(join_all(found).await);
+        if located_for.replace((changes, services.clone(), places.clone())) != located_for {
+            seats = locate(controller, services, &places);
         }
         let mut plane = ControlPlane {
             seats: seats.clone(),
+            is_located: true,
             ..ControlPlane::default()
         };
         if !plane.hosts().is_empty() {
@@ -84,25 +89,21 @@ fn services(controller: &Controller) -> Vec<(Service, String)> {
 }
 
 /// Every seat, with the hosts whose agents listen at its address, or whose machines have that address too.
-fn locate(controller: &Controller, services: Vec<(Service, String)>) -> Vec<Seat> {
+fn locate(
+    controller: &Controller,
+    services: Vec<(Service, String)>,
+    places: &BTreeMap<String, Place>,
+) -> Vec<Seat> {
     let seats = services.into_iter();
     let mut seats = Vec::from_iter(seats.map(|seat| (seat, [BTreeSet::new(), BTreeSet::new()])));
     controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
         for ((_, address), [listening, having]) in &mut seats {
-            let (machine, ip) = (machine_of(address), machine_of(address).parse::<IpAddr>());
-            if EVERY_MACHINES.contains(&machine) {
-                continue;
-            }
             for host in hosts {
-                let entry = cluster.catalog.hosts.get(host);
-                if entry.is_some_and(|it| machine_of(&it.registration.peer_address) == machine) {
-                    listening.insert(host.clone());
-                } else if ip
-                    .as_ref()
-                    .is_ok_and(|ip| addresses(cluster, host).contains(ip))
-                {
-                    having.insert(host.clone());
-                }
+                match places[address].evidence(cluster, host) {
+                    Some(Evidence::Listens) => listening.insert(host.clone()),
+                    Some(Evidence::MayHave) => having.insert(host.clone()),
+                    None => false,
+                };
             }
         }
     });
@@ -111,6 +112,7 @@ fn locate(controller: &Controller, services: Vec<(Service, String)>) -> Vec<Seat
         Seat {
             considered,
             service,
+            place: places[&address].clone(),
             address,
             hosts: controller.read_briefly(|cluster| one_for_each_machine(cluster, candidates)),
             is_working: false,
@@ -129,11 +131,7 @@ fn one_for_each_machine(
     let mut machines = BTreeMap::<_, [Vec<_>; 2]>::new();
     for (rank, hosts) in candidates.iter().enumerate() {
         for host in hosts {
-            let reported = cluster
-                .host_status(host)
-                .and_then(|it| Some(it.agent.as_ref()?.boot));
-            let boot = reported.or_else(|| cluster.catalog.hosts.get(host)?.boot);
-            let machine = boot.filter(|it| *it != 0).ok_or(host);
+            let machine = boot_of(cluster, host).ok_or(host);
             machines.entry(machine).or_default()[rank].push(host);
         }
     }
@@ -148,37 +146,9 @@ fn one_for_each_machine(
 /// Whether `host` has the address of a seat, and the last survey did not know that. A new leader makes its first
 /// survey before any host has reported.
 pub(super) fn has_overlooked(cluster: &Cluster, host: &HostName) -> bool {
-    let own = (cluster.catalog.hosts.get(host)).map(|it| machine_of(&it.registration.peer_address));
-    cluster.fleet.control_plane.seats.iter().any(|seat| {
-        let machine = machine_of(&seat.address);
-        let is_there = own == Some(machine)
-            || machine
-                .parse()
-                .is_ok_and(|ip| addresses(cluster, host).contains(&ip));
-        is_there && !EVERY_MACHINES.contains(&machine) && !seat.considered.contains(host)
-    })
-}
-
-/// The name or the IP address in `NAME:PORT`.
-fn machine_of(address: &str) -> &str {
-    let name = address.rsplit_once(':').map_or(address, |(name, _)| name);
-    name.trim_matches(['[', ']'])
-}
-
-fn addresses<'a>(cluster: &'a Cluster, host: &HostName) -> &'a [IpAddr] {
-    let stored = || {
-        Some(
-            &cluster
-                .catalog
-                .rollouts
-                .turn_of(host)?
-                .before
-                .as_ref()?
-                .addresses,
-        )
-    };
-    let reported = cluster.host_status(host).map(|status| &status.addresses);
-    reported.or_else(stored).map_or(&[], Vec::as_slice)
+    let mut seats = cluster.fleet.control_plane.seats.iter();
+    seats
+        .any(|seat| seat.place.evidence(cluster, host).is_some() && !seat.considered.contains(host))
 }
 
 async fn probe(controller: &Controller, client: &reqwest::Client, seat: &mut Seat) {

@@ -76,7 +76,7 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
         fleet.power_off_questions.insert(host.clone(), question);
     }
     let asked_at = controller.read(|cluster| cluster.now);
-    let is_unsafe = |cluster: &Cluster| hosts::power_off_obstacles(cluster, &host).next().is_some();
+    let is_unsafe = |cluster: &Cluster| !hosts::is_safe_to_power_off(cluster, &host);
     let needs_nova = controller.read(|it| it.nova_host(&host).is_some() && !is_unsafe(it));
     let nova_asked_at = match needs_nova {
         true => controller.state.write().fleet.ask_nova(&host),

@@ -44,7 +44,7 @@ impl Draft<'_> {
             (Stage::Down, Some(other)) if !is_free => Some(format!("{other} has taken it")),
             (Stage::Patched, _) => Some("it has been patched".to_owned()),
             (Stage::Ready | Stage::Down, _) if !facts.is_safe => Some(hindrance()),
-            (Stage::Ready | Stage::Down, _) => self.closure(),
+            (Stage::Ready | Stage::Down, _) => self.closure().or_else(|| self.doubt()),
             (stage, _) => Some(self.closure().unwrap_or(format!("it is {}", stage.shown()))),
         };
         if let Some(why) = refusal {

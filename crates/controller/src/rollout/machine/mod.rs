@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Waiting  ⇄ Draining ⇄ Clearing ⇄ Ready ─▶ Down ─▶ Patched ─▶ Done
-//!                                            ╰────────┴──────▶ Failed
+//!                                            ╰────────┴─────────┴──▶ Failed
 //! ```
 //!
 //! These things stay true:
@@ -13,6 +13,8 @@
 //! - A host that was ever ready keeps its place until it is back, has failed, or an operator says otherwise. An
 //!   orchestrator need not say that it has begun to patch it, so not even a cancellation opens it at once.
 //! - A host is done only if it has all that it had before its first patch. No step lowers that baseline.
+//! - While a host that is done is silent, no host is handed out, and the rollout does not complete. Suppose that a patch
+//!   kills its host a minute after the reboot. That host then fails like any other, which by default halts the rollout.
 
 mod commands;
 #[cfg(test)]
@@ -57,6 +59,14 @@ pub(crate) struct Facts {
     pub before_failure: Option<Baseline>,
 }
 
+/// A host that is done, and does not report although nobody has powered it off.
+#[derive(Clone, Debug)]
+pub(crate) struct Silence {
+    pub host: HostName,
+    /// Whether this leader has listened for long enough to call the host down.
+    pub is_certain: bool,
+}
+
 /// One step of a rollout, which is stored as a whole or not at all.
 #[derive(Debug)]
 pub(crate) struct Draft<'a> {
@@ -65,6 +75,7 @@ pub(crate) struct Draft<'a> {
     /// The turns that this step changes.
     pub turns: BTreeMap<HostName, Turn>,
     now: Timestamp,
+    silences: Vec<Silence>,
 }
 
 impl<'a> Draft<'a> {
@@ -74,7 +85,20 @@ impl<'a> Draft<'a> {
             entry: stored.entry.value.clone(),
             turns: BTreeMap::new(),
             now,
+            silences: Vec::new(),
         }
+    }
+
+    /// A step that knows which of the patched hosts are silent.
+    pub(crate) fn knowing(self, silences: Vec<Silence>) -> Self {
+        Self { silences, ..self }
+    }
+
+    /// Why the patch is in doubt, if a host that has had it is silent.
+    pub(crate) fn doubt(&self) -> Option<String> {
+        let mut hosts = self.silences.iter().map(|it| &it.host);
+        let host = hosts.find(|host| self.turn(host).stage == Stage::Done)?;
+        Some(format!("{host} has been patched, and does not report"))
     }
 
     pub(crate) fn is_unchanged(&self) -> bool {
@@ -187,13 +211,17 @@ impl<'a> Draft<'a> {
 
     /// Ends the rollout if every host has had its turn. The caller must know that no move is still to come.
     pub(crate) fn complete(&mut self) {
-        if self.entry.state == RolloutState::Running && self.stored.hosts_left() == 0 {
+        if self.entry.state == RolloutState::Running
+            && self.stored.hosts_left() == 0
+            && self.doubt().is_none()
+        {
             (self.entry.state, self.entry.ended_at) = (RolloutState::Completed, Some(self.now));
         }
     }
 
     /// Takes each host that is out to its next stage, if its `facts` allow that.
     pub(crate) fn advance(&mut self, facts: impl Fn(&HostName) -> Facts) {
+        self.fail_silent_hosts();
         let stored = self.stored;
         let mut hosts = Vec::from_iter(stored.hosts_in(Stage::OUT));
         // A failure must halt the rollout before any host moves up. Places go to those that have been out longest.
@@ -204,6 +232,23 @@ impl<'a> Draft<'a> {
         for host in hosts {
             if self.turns.len() < TURNS_PER_STEP_MAX {
                 self.advance_host(host, stored.turn(host), facts(host));
+            }
+        }
+    }
+
+    /// A halted rollout fails no more of them until it is resumed. A leader that is cut off would otherwise cordon
+    /// every host that has been patched.
+    fn fail_silent_hosts(&mut self) {
+        if matches!(
+            self.entry.state,
+            RolloutState::Running | RolloutState::Paused
+        ) {
+            let dead = self.silences.iter().filter(|it| it.is_certain);
+            for host in Vec::from_iter(dead.take(TURNS_PER_STEP_MAX).map(|it| it.host.clone())) {
+                self.fail(
+                    &host,
+                    "it stopped reporting after it was patched".to_owned(),
+                );
             }
         }
     }
@@ -259,7 +304,9 @@ impl<'a> Draft<'a> {
                     "nobody has patched {host}, which was ready for {UNTAKEN_MAX:#}"
                 ));
             }
-            Stage::Clearing if facts.is_safe && facts.is_current && is_open() => {
+            Stage::Clearing
+                if facts.is_safe && facts.is_current && is_open() && self.doubt().is_none() =>
+            {
                 return self.offer(host, turn, &facts);
             }
             Stage::Clearing if !turn.may_be_patching() && facts.has_listened && !facts.is_empty => {

@@ -10,6 +10,7 @@ struct World {
     entry: Versioned<RolloutEntry>,
     parts: Parts,
     now: Timestamp,
+    silences: Vec<Silence>,
 }
 
 fn host(number: usize) -> HostName {
@@ -38,6 +39,7 @@ impl World {
             entry: versioned(RolloutEntry::new("r".to_owned(), options, "anyone", now)),
             parts: Parts::new((0..hosts).map(host).collect()),
             now,
+            silences: Vec::new(),
         }
     }
 
@@ -49,7 +51,7 @@ impl World {
     }
 
     fn step<T>(&mut self, act: impl FnOnce(&mut Draft) -> T) -> T {
-        let mut draft = Draft::new(self.stored(), self.now);
+        let mut draft = Draft::new(self.stored(), self.now).knowing(self.silences.clone());
         let result = act(&mut draft);
         let Draft { entry, turns, .. } = draft;
         self.entry.value = entry;
@@ -267,4 +269,41 @@ fn standbys_are_not_left_excused_for_a_host_that_nobody_patches() {
         (world.stage(0), world.entry.state),
         (Stage::Clearing, RolloutState::Halted)
     );
+}
+
+#[test]
+fn a_silent_patched_host_holds_up_the_rollout_and_a_dead_one_counts_as_a_failure() {
+    for (max_failures, state) in [(0, RolloutState::Halted), (1, RolloutState::Running)] {
+        let options = RolloutOptions {
+            max_failures,
+            ..RolloutOptions::default()
+        };
+        let mut world = World::new(2, options);
+        world.settle();
+        world.finish(0, None, false).unwrap();
+        world.step(|draft| draft.advance(|_| well()));
+        let silence = |is_certain| {
+            let host = host(0);
+            vec![Silence { host, is_certain }]
+        };
+        world.silences = silence(false);
+        world.settle();
+        assert_eq!(
+            [0, 1].map(|it| world.stage(it)),
+            [Stage::Done, Stage::Clearing]
+        );
+
+        world.silences.clear();
+        world.settle();
+        world.silences = silence(false);
+        assert!(world.take(1, "a", well()).is_err());
+        world.finish(1, None, false).unwrap();
+        world.settle();
+        world.step(|draft| draft.complete());
+        assert_eq!(world.entry.state, RolloutState::Running);
+
+        world.silences = silence(true);
+        world.step(|draft| draft.advance(|_| well()));
+        assert_eq!((world.stage(0), world.entry.state), (Stage::Failed, state));
+    }
 }

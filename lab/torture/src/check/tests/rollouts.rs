@@ -65,6 +65,30 @@ fn a_rollout_shows_no_more_hosts_out_than_may_be_and_none_as_done_that_was_not_p
 }
 
 #[test]
+fn a_host_fails_only_by_a_fault_of_its_own_after_its_patch() {
+    let failed = |host, states, has_fault: bool| {
+        breaches(|scenario| {
+            scenario.show_rollout(1, 0, ["waiting"; 3]);
+            scenario.fault(FaultKind::Pause);
+            scenario.take(host);
+            scenario.give_back();
+            if has_fault {
+                scenario.fault(FaultKind::Pause);
+            }
+            scenario.show_rollout(1, 0, states);
+        })
+    };
+    let (ash, birch) = (
+        ["failed", "waiting", "waiting"],
+        ["waiting", "failed", "waiting"],
+    );
+    assert_eq!(failed("ash", ash, true), []);
+    assert_eq!(failed("ash", ash, false), [RolloutFaked]);
+    assert_eq!(failed("birch", ash, true), [RolloutFaked]);
+    assert_eq!(failed("birch", birch, true), [RolloutFaked]);
+}
+
+#[test]
 fn a_host_that_is_handed_out_has_no_copy_in_use_and_no_guest_from_before() {
     let taken = |host, has_guest| {
         breaches(|scenario| {
