@@ -1,11 +1,9 @@
 # Exit 1 could follow a change
 
-**Found by** a review of the promises.
+Date: 2027-01-10. Status: the promise was wrong, and has been corrected.
 
-**How it showed.** P84 said that exit 1 means that nothing changed. A failover exits 1 after it has promoted other disks, `evacuate --exec` after it has cordoned and moved, and `disk verify --repair` after it has overwritten blocks.
+P84 said that exit 1 means that nothing has changed. The commands' own help has always said "refused, or failed for good". `failover`, `evacuate --exec`, `disk verify --repair` and the recovery of an unfinished copy
+can do a part of their work and then fail. Undoing a failover is not possible, and another exit code would break the scripts that know these four.
 
-**Cause.** Those commands fail in part. The JSON of a repair was the same as that of a mere comparison, and the errors of the other two named only what had failed.
-
-**Fix.** The exit codes stay, because scripts rely on them, as P48 and P110 promise. A repair lists `overwritten_on`, and the other two errors count what was promoted, fenced or moved. P84 keeps its words, so the exit code remains an open defect, which the story of the same name shows.
-
-**Test.** The repair in the acceptance tests' `scrubbing.rs` checks its result.
+So P84 now says what the codes mean, and demands that such a command says what it has changed.
+The story demanded the old words. It now checks that a refusal changes nothing, and that this failure names the cordon.
