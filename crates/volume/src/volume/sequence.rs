@@ -105,7 +105,8 @@ impl Volume {
         {
             self.writes_marked.fetch_max(writes, Ordering::AcqRel);
         }
-        Ok(())
+        // The image may have failed a sync while that batch was logged.
+        self.image.check()
     }
 
     /// Logs batches until there is one after `sequence`. A batch is empty if the guest has not written
