@@ -1,17 +1,21 @@
 # A standby took a flipped bit from its spill
 
-Date: 2027-01-09. Status: fixed, unless the agent restarts in between. Found by independent testing of the core.
+Date: 2027-01-09. Status: fixed, at the second try. Found by independent testing of the core.
 
 **How it showed.** A standby staged a long catch-up in its spill, and its drive flipped a bit there. The block reached the image and got a fresh checksum. After a failover the guest read it with no error.
 
 **Cause.** The spill has no checksums.
 
-**Fix.** The standby keeps a checksum of each staged block in memory (`volume/replica/spill/sums.rs`), and reads the spill back from the drive before it seals it. At a mismatch it drops the catch-up and keeps its point, and the next stream compares hashes.
-Checking while the spill is applied would save that read, but the old point is gone by then.
+**Fix.** The file `spill.sums` has a checksum for each staged block (`volume/replica/spill/sums.rs`), and is synced with the index. The standby reads the spill back from the drive before it seals it. At a mismatch it drops the catch-up
+and keeps its point, and the next stream compares hashes. The blocks are checked again as they are applied, when a mismatch costs the point. A pin's undo file is a spill too, and had no checksums at all. Its damage now reads as an error.
 
-**Test.** `audit/core/standby_takes_a_flipped_bit_from_its_spill.py`.
+| option | verdict |
+| --- | --- |
+| Checksums in memory | The first try. It ended at a restart, and at 16 GiB. |
+| Drop a spill that is reopened | A restart would cost the whole catch-up, and the bound would stay. |
+| The image's `Checksums` | Not built. It syncs its log twice before each batch, and after a crash it takes the open blocks as they are. A spill needs neither, because whatever followed its last checkpoint is sent again. |
+| **Eight bytes for each block, at its place in a sparse file** | Chosen. It takes no memory, and a damaged entry counts as none. |
 
-**Cost.** A spill is read twice, and a write to part of a block reads that block before and after. The checksums take up to 30 MiB. None of this was timed.
+**Test.** `a_flipped_bit_in_a_reopened_spill_stays_out_of_the_image_unless_its_whole_block_is_sent_again`, and `audit/core/standby_takes_a_flipped_bit_from_its_spill.py`, also with `restarted`.
 
-**What remains.** Blocks are unchecked if they were staged before the spill was last opened, which the story shows with `restarted`, or beyond the first 16 GiB, or fewer if they are scattered. So is damage between the check and the applying.
-A file of checksums beside the spill would close most of that. It was not tried, because it needs a new format and space on a drive that is short of it.
+**Cost.** A spill is read twice, and a write to part of a block reads that block before and after. Each checkpoint of a spill or an undo file takes one more sync. The file takes at most a 512th of the disk's size. None of this was timed.

@@ -324,6 +324,12 @@ pub enum Corruption {
     /// A spill holds less than the state file says was synced.
     #[error("a standby's spill has been cut short")]
     SpillCutShort,
+    /// A block of a spill that was being applied is not what was staged.
+    #[error("a standby's spill fails its checksum at byte {offset}")]
+    SpillBlock {
+        /// Where the block begins.
+        offset: u64,
+    },
     /// An entry in a spill's index is not valid.
     #[error("a spill's index")]
     SpillIndex,

@@ -96,6 +96,32 @@ impl Standby {
         (volume.replica().point()).inspect(|_| assert!(rest.iter().all(|byte| *byte == 1)))
     }
 
+    /// Returns a standby whose catch-up is durable in its spill, after a power cut.
+    fn with_reopened_spill() -> Self {
+        let standby = Self::catching_up();
+        standby.volume.replica().read(0..BLOCK_BYTES).unwrap();
+        Inbound::save(&standby.volume, CHECKPOINT).unwrap();
+        standby.disk.crash(Fault::PowerCut);
+        standby.disk.restart();
+        let volume = Volume::open(Arc::new(standby.disk.clone()));
+        let volume = Arc::new(volume.unwrap().unwrap());
+        let inbound = Inbound::open(&volume, 0).unwrap().0;
+        let mut standby = Self {
+            volume,
+            inbound,
+            ..standby
+        };
+        let start = Message::Start {
+            lineage: CHECKPOINT.lineage,
+            resumes: true,
+            key: [0; 32],
+            bytes_sent: 0,
+            size_bytes: SIZE_BYTES,
+        };
+        standby.apply(start, Vec::new()).unwrap();
+        standby
+    }
+
     /// Checks that the standby offers nothing that it lacks, and that it takes a new stream.
     fn assert_starts_over(&self) {
         let (_, hello) = Inbound::open(&self.volume, 0).unwrap();
@@ -112,6 +138,35 @@ fn a_point_is_not_acknowledged_if_its_spill_is_damaged() {
     standby.disk.damage("spill.index".as_ref(), 0);
     standby.seal(1).unwrap_err();
     standby.assert_starts_over();
+}
+
+#[test]
+fn a_flipped_bit_in_a_reopened_spill_stays_out_of_the_image_unless_its_whole_block_is_sent_again() {
+    for (file, resent_bytes, is_sealed) in [
+        ("spill", 0, false),
+        ("spill", 512, false),
+        ("spill", BLOCK_BYTES, true),
+        ("spill.sums", 0, true),
+    ] {
+        let mut standby = Standby::with_reopened_spill();
+        let offset = if file == "spill" { 3000 } else { 17 };
+        standby.disk.damage(file.as_ref(), offset);
+        if resent_bytes > 0 {
+            let blocks = Message::Blocks(vec![Span {
+                bytes: 0..resent_bytes,
+                content: Content::Data,
+            }]);
+            let data = vec![1; usize::try_from(resent_bytes).unwrap()];
+            standby.apply(blocks, data).unwrap();
+        }
+
+        assert_eq!(standby.seal(1).is_ok(), is_sealed, "{file} {resent_bytes}");
+
+        let image = standby.volume.image().read(0..SIZE_BYTES).unwrap();
+        assert!(image.iter().all(|byte| *byte == u8::from(is_sealed)));
+        let point = standby.volume.replica().point().unwrap();
+        assert_eq!(point.position, position(is_sealed.into()));
+    }
 }
 
 /// A comparison reads the block, and must be able to ask for it again on the same stream.

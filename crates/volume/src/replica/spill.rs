@@ -10,18 +10,22 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use self::sums::StagedSums;
+use crate::checksums::sums_of;
 use crate::error::Corruption;
 use crate::image::Image;
 use crate::state::Staging;
-use crate::storage::{Directory, Reader, Writer, sync_and_evict};
+use crate::storage::{Directory, Mismatch, Reader, Writer, sync_and_evict};
 use crate::units::{
     BLOCK_BYTES, BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, in_memory,
     overlap, within,
 };
 use crate::write_op::WriteOp;
 
-pub(super) const SPILL_FILES: [&str; 2] = ["spill", "spill.index"];
+/// The data, the index and the checksums.
+pub(super) const SPILL_FILES: [&str; 3] = ["spill", "spill.index", "spill.sums"];
 
 /// The payload of a record of the index whose runs are durable in the image, and are no longer staged.
 const APPLIED: &[u8] = b"applied";
@@ -39,22 +43,21 @@ pub(super) struct Spill {
     unlisted: BlockSet,
     index: Writer,
     sums: StagedSums,
-    /// Whether a block has failed its checksum.
-    has_damage: bool,
 }
 
 impl Spill {
     pub(super) fn create(
         directory: &dyn Directory,
-        files: [&str; 2],
+        [data, index, sums]: [&str; 3],
         size_bytes: u64,
     ) -> io::Result<Self> {
-        let [data, index] = files.map(|name| directory.create(Path::new(name)));
+        let [data, index] = [data, index].map(|name| directory.create(Path::new(name)));
         let data = data?;
         data.claim()?;
         data.watch_new_blocks(None)?;
         let salt = directory.salt()?;
         data.set_length(size_bytes)?;
+        let sums = StagedSums::create(directory, sums)?;
         directory.sync()?;
         let present = BlockBitmap::new(block_count(size_bytes));
         let data = Image::new(data, size_bytes, None);
@@ -65,8 +68,7 @@ impl Spill {
             present,
             unlisted: BlockSet::default(),
             index,
-            sums: StagedSums::default(),
-            has_damage: false,
+            sums,
         })
     }
 
@@ -74,12 +76,12 @@ impl Spill {
     /// is either ignored or has newer data. In both cases the sender will send it again.
     pub(super) fn open(
         directory: &dyn Directory,
-        files: [&'static str; 2],
+        [data, index, sums]: [&'static str; 3],
         size_bytes: u64,
         salt: u64,
         index_bytes: u64,
     ) -> io::Result<Self> {
-        let [data, index] = files.map(|name| {
+        let [data, index] = [data, index].map(|name| {
             directory
                 .open(Path::new(name))?
                 .ok_or_else(|| io::Error::from(Corruption::SpillFileMissing { name }))
@@ -117,8 +119,7 @@ impl Spill {
             present,
             unlisted: BlockSet::default(),
             index,
-            sums: StagedSums::default(),
-            has_damage: false,
+            sums: StagedSums::open(directory, sums, salt, index_bytes)?,
         })
     }
 
@@ -129,15 +130,11 @@ impl Spill {
     /// Stages `writes`, in order. A block that one covers only in part is first filled from `image`.
     pub(super) fn push_all(&mut self, writes: &[WriteOp], image: &Image) -> io::Result<()> {
         let mut staged = Vec::with_capacity(writes.len());
-        let mut edges = BlockSet::default();
         for write in writes {
             let blocks = write.blocks();
             for edge in [blocks.start, blocks.end - 1] {
                 let bytes = self.bytes(BlockRange::single(edge));
                 let is_covered = overlap(&bytes, &write.bytes()).as_ref() == Some(&bytes);
-                if !is_covered {
-                    edges.insert(BlockRange::single(edge));
-                }
                 if !is_covered && !self.present.contains(edge) && !image.is_hole(&bytes)? {
                     staged.push(image.read_as_write(bytes)?);
                     self.add(BlockRange::single(edge));
@@ -156,60 +153,108 @@ impl Spill {
                 }
             }
         }
-        // A block that is written in part gets a new checksum, which must not cover damage in the rest.
-        let edges = Vec::from_iter(edges.iter().map(|run| self.bytes(run)));
-        self.check(&edges);
-        self.data.apply_all(&staged)?;
+        self.write(&staged)
+    }
+
+    /// Makes `writes` in order, and gives their blocks checksums.
+    fn write(&self, writes: &[WriteOp]) -> io::Result<()> {
+        let (mut edges, mut whole) = (BlockSet::default(), BlockSet::default());
         for write in writes {
-            let (offset, data) = (write.bytes().start, write.payload());
-            let first = offset.div_ceil(BLOCK_BYTES);
-            self.sums.forget(write.blocks());
-            let aligned = data.get(in_memory(first * BLOCK_BYTES - offset)..);
-            self.sums.note(first, aligned.unwrap_or_default());
+            let (blocks, inside) = (write.blocks(), self.blocks_inside(write));
+            let ends = [blocks.start, blocks.end - 1].into_iter();
+            (ends.filter(|end| !inside.contains(*end)))
+                .for_each(|end| edges.insert(BlockRange::single(end)));
+            whole.insert(inside);
         }
-        (edges.iter()).for_each(|it| self.sums.forget(BlockRange::covering(it.clone())));
-        for (edge, data) in edges
-            .iter()
-            .zip(self.data.read_all(&edges).unwrap_or_default())
-        {
-            self.sums.note(edge.start / BLOCK_BYTES, &data);
+        let edges = Vec::from_iter(edges.iter().flat_map(|run| run.pieces(1)));
+        let mut kept = edges.clone();
+        kept.retain(|it| self.present.contains(it.start) && whole.overlapping(*it).count() == 0);
+        let mut damaged = Vec::new();
+        for (edge, data) in self.read_if_possible(&kept) {
+            damaged.extend(self.first_wrong(edge.start, &data)?);
+        }
+
+        self.data.apply_all(writes)?;
+        for write in writes {
+            let inside = self.blocks_inside(write);
+            match write.data() {
+                _ if inside.is_empty() => {}
+                Some(data) => {
+                    let data = &data[within(&self.bytes(inside), write.bytes().start)];
+                    self.sums.note(inside.start, &sums_of([data]))?;
+                }
+                None => self.sums.forget(inside)?,
+            }
+        }
+        edges.iter().try_for_each(|edge| self.sums.forget(*edge))?;
+        for (edge, data) in self.read_if_possible(&edges) {
+            // A damaged block goes on failing its checksum until all of it is written.
+            let sum = sums_of([&data[..]])[0] ^ u32::from(damaged.contains(&edge.start));
+            self.sums.note(edge.start, &[sum])?;
         }
         Ok(())
     }
 
-    /// Notes if any of `pieces` fails its checksums. What cannot be read is left to whoever needs it.
-    fn check(&mut self, pieces: &[ByteRange]) {
-        let mut read = (pieces.iter()).zip(self.data.read_all(pieces).unwrap_or_default());
-        self.has_damage |= read.any(|(at, data)| !self.sums.fit(at.start / BLOCK_BYTES, &data));
+    /// Returns the blocks of which `write` leaves nothing as it was.
+    fn blocks_inside(&self, write: &WriteOp) -> BlockRange {
+        let ByteRange { start, end } = write.bytes();
+        let is_at_end = end == self.data.size_bytes();
+        let end = (if is_at_end {
+            block_count(end)
+        } else {
+            end / BLOCK_BYTES
+        })
+        .max(block_count(start));
+        BlockRange::new(block_count(start), end)
+    }
+
+    /// Returns each of `runs` with its data. What cannot be read is left to whoever needs it.
+    fn read_if_possible(&self, runs: &[BlockRange]) -> Vec<(BlockRange, Bytes)> {
+        let pieces = Vec::from_iter(runs.iter().map(|run| self.bytes(*run)));
+        let read = self.data.read_all(&pieces).unwrap_or_default();
+        runs.iter().copied().zip(read).collect()
+    }
+
+    fn first_wrong(&self, first: u64, data: &[u8]) -> io::Result<Option<u64>> {
+        self.sums.first_wrong(first, &sums_of([data]))
     }
 
     /// Reads all that is staged back from the drive, and returns whether any of it has changed. It must be durable.
-    pub(super) fn is_damaged(&mut self, step_bytes: u64) -> bool {
+    pub(super) fn is_damaged(&self, step_bytes: u64) -> io::Result<bool> {
         self.data.file().evict(0..self.data.size_bytes());
         let mut from = 0;
-        while !self.has_damage {
-            let (mut pieces, mut bytes) = (Vec::new(), 0);
-            while bytes < step_bytes
-                && let Some(piece) = self.first_piece_from(from)
+        loop {
+            let (holes, runs) = self.next_pieces(&mut from, step_bytes)?;
+            if holes.is_empty() && runs.is_empty() {
+                return Ok(false);
+            } else if self
+                .find_damage(&holes, &self.read_if_possible(&runs))?
+                .is_some()
             {
-                from = piece.end;
-                if !self.sums.has_any_in(piece) {
-                    continue;
-                }
-                bytes += piece.len_bytes();
-                pieces.push(self.bytes(piece));
+                return Ok(true);
             }
-            if pieces.is_empty() {
-                break;
-            }
-            self.check(&pieces);
         }
-        self.has_damage
+    }
+
+    /// Returns a block among `holes` and `read` that fails its checksum.
+    fn find_damage(
+        &self,
+        holes: &[BlockRange],
+        read: &[(BlockRange, Bytes)],
+    ) -> io::Result<Option<u64>> {
+        let holes = holes.iter().map(|it| {
+            self.sums
+                .first_wrong(it.start, &vec![0; in_memory(it.len())])
+        });
+        let read = read
+            .iter()
+            .map(|(run, data)| self.first_wrong(run.start, data));
+        holes.chain(read).find_map(Result::transpose).transpose()
     }
 
     /// Stages `writes`, which together must cover whole blocks. After an error none of them counts.
     pub(super) fn put_all(&mut self, writes: &[WriteOp]) -> io::Result<()> {
-        self.data.apply_all(writes)?;
+        self.write(writes)?;
         writes.iter().for_each(|write| self.add(write.blocks()));
         Ok(())
     }
@@ -226,7 +271,7 @@ impl Spill {
         self.present.next_run(blocks)
     }
 
-    /// Puts the staged blocks over `buffer`, which holds the image from `offset` on.
+    /// Puts the staged blocks over `buffer`, which holds the image from `offset` on. A damaged one fails as a bad sector does.
     pub(super) fn overlay(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.data.check_readable()?;
         let bytes = offset..offset + buffer.len() as u64;
@@ -234,8 +279,12 @@ impl Spill {
             let Some(shared) = overlap(&self.bytes(run), &bytes) else {
                 continue;
             };
-            let staged = self.data.read_shared(shared.clone())?;
-            buffer[within(&shared, offset)].copy_from_slice(&staged);
+            let staged = self.data.read_shared(self.bytes(run))?;
+            if self.first_wrong(run.start, &staged)?.is_some() {
+                return Err(io::Error::other(Mismatch));
+            }
+            let staged = &staged[within(&shared, run.start * BLOCK_BYTES)];
+            buffer[within(&shared, offset)].copy_from_slice(staged);
         }
         Ok(())
     }
@@ -263,6 +312,7 @@ impl Spill {
         // record.
         self.index.append(&Runs::new(), &[])?;
         let index_bytes = self.index.length();
+        self.sums.sync(self.salt, index_bytes)?;
         self.index.sync()?;
         Ok(index_bytes)
     }
@@ -281,28 +331,39 @@ impl Spill {
     /// Reads about `step_bytes` of the staged blocks from block `from` on, and advances that past them.
     /// Returns no writes once none is left.
     pub(super) fn read_from(&self, from: &mut u64, step_bytes: u64) -> io::Result<Vec<WriteOp>> {
-        let mut writes = Vec::new();
-        let mut unread = Vec::new();
-        let mut bytes = 0;
+        let (holes, runs) = self.next_pieces(from, step_bytes)?;
+        let pieces = Vec::from_iter(runs.iter().map(|run| self.bytes(*run)));
+        let read = Vec::from_iter(
+            runs.into_iter()
+                .zip(self.data.read_all_or_find_damage(&pieces)?),
+        );
+        if let Some(block) = self.find_damage(&holes, &read)? {
+            let offset = block * BLOCK_BYTES;
+            return Err(Corruption::SpillBlock { offset }.into());
+        }
+        let zeroes = holes
+            .into_iter()
+            .map(|hole| WriteOp::zero(self.bytes(hole)));
+        let data = read
+            .iter()
+            .flat_map(|(run, data)| WriteOp::sparse(run.start * BLOCK_BYTES, data));
+        Ok(zeroes.chain(data).collect())
+    }
+
+    /// Returns the holes and the data among about `step_bytes` of the staged blocks from `from` on, and advances that past them.
+    fn next_pieces(&self, from: &mut u64, step_bytes: u64) -> io::Result<(Runs, Runs)> {
+        let (mut holes, mut data, mut bytes) = (Runs::new(), Runs::new(), 0);
         while bytes < step_bytes
             && let Some(piece) = self.first_piece_from(*from)
         {
             *from = piece.end;
-            let piece = self.bytes(piece);
-            bytes += piece.end - piece.start;
-            if self.data.is_hole(&piece)? {
-                writes.push(WriteOp::zero(piece));
-            } else {
-                unread.push(piece);
+            bytes += piece.len_bytes();
+            match self.data.is_hole(&self.bytes(piece))? {
+                true => holes.push(piece),
+                false => data.push(piece),
             }
         }
-        for (piece, data) in unread
-            .iter()
-            .zip(self.data.read_all_or_find_damage(&unread)?)
-        {
-            writes.extend(WriteOp::sparse(piece.start, &data));
-        }
-        Ok(writes)
+        Ok((holes, data))
     }
 
     fn first_piece_from(&self, block: u64) -> Option<BlockRange> {

@@ -13,11 +13,11 @@ use crate::storage::{Directory, is_media_error};
 use crate::units::{BlockRange, BlockSet, ByteRange, block_count, overlap, pieces};
 use crate::write_op::WriteOp;
 
-/// The data and the index of each undo file. They have the format of a spill.
-pub(super) const UNDO_FILES: [[&str; 2]; PINS_MAX] = [
-    ["undo.0", "undo.0.index"],
-    ["undo.1", "undo.1.index"],
-    ["undo.2", "undo.2.index"],
+/// The data, the index and the checksums of each undo file. They have the format of a spill.
+pub(super) const UNDO_FILES: [[&str; 3]; PINS_MAX] = [
+    ["undo.0", "undo.0.index", "undo.0.sums"],
+    ["undo.1", "undo.1.index", "undo.1.sums"],
+    ["undo.2", "undo.2.index", "undo.2.sums"],
 ];
 
 /// What must be stored for [`Undo::open`] to find an undo file again.

@@ -80,7 +80,7 @@ impl Replica {
                     self.expect_room_to_apply(spill)?;
                     let staging = spill.sync(true)?;
                     // Once it is sealed, the last point can no longer be had back.
-                    is_spill_damaged = spill.is_damaged(self.directory.limits().fold_bytes);
+                    is_spill_damaged = spill.is_damaged(self.directory.limits().fold_bytes)?;
                     if is_spill_damaged {
                         return Ok(false);
                     }

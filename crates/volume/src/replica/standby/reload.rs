@@ -189,7 +189,7 @@ impl Replica {
         self.state.update(|state| state.cache = Cache::Lost)
     }
 
-    pub(super) fn remove_files(&self, names: [&str; 2]) -> io::Result<()> {
+    pub(super) fn remove_files<const N: usize>(&self, names: [&str; N]) -> io::Result<()> {
         (names.iter()).try_for_each(|name| self.directory.remove(Path::new(name)))
     }
 
