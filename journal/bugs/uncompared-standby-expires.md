@@ -1,12 +1,22 @@
-# A standby that was replaced without a comparison expires
+# A standby that was never compared expired
 
-Date: 2027-01-09. Status: open, and no fix was built. Found by a review of the known issues.
+Date: 2027-01-10. Status: fixed.
 
-An owner has damage that its checksums do not show, because it is older than they are. Its standby is replaced before [their comparison](damage-replaces-a-sound-copy.md) has ended, or while it is out of reach.
-The stale copy then expires with the only sound version of the block. `mirror/uncompared_standby_expires.py` shows that. Damage that a checksum shows is found when the replacement is seeded, since that reads every block.
+**How it showed.** A bit flipped in an owner's image, and a power cut cost that block its checksum. The standby was then replaced while its link was down. Its copy expired, with the only sound version of the block.
 
-| option | why not yet |
+**Cause.** The owner counted as sound, although it had given blocks new checksums that nothing had confirmed.
+
+**Fix.** Before an owner gives unproven blocks their checksums, it stores its standbys in the file `uncompared`. It then compares those blocks in the background (`agent/copy/unchecked.rs`), and reports whom it has yet to compare.
+Beside such a copy the owner has the flaw `Uncompared`, once that copy has been retired. So the copy neither gives way nor seeds another, and when its time is up it is kept, with an alert.
+
+| option | why not |
 | --- | --- |
-| Hold the exchange until the comparison has ended | A standby is often replaced because it is out of reach, and the disk would stay unprotected. |
-| Keep every standby that was not compared | Each dead or slow host would leave copies that only an operator can delete. |
-| Compare a stale copy before it expires | This is the one to build. The guest has written since, so the owner must go on tracking for that copy, and needs a stream to it. |
+| One flag on the owner, which any comparison ends | The replacement is seeded from the owner, so it is equal and would end the flag. |
+| Call the owner's soundness unknown until the comparison ends | That can take hours, and would hold up patching and the removal of a standby after each crash. |
+| Compare the retired copy | It differs wherever the guest has written since. |
+
+**Test.** `mirror/uncompared_standby_expires.py`. It used to forge a checksum, which no crash or drive does, and now cuts the power. It also demands the alert.
+
+**Cost.** After a crash, a change of drive or a restore, the owner and its standby read the unchecked blocks once more, in parts of 8 MiB. A restart meanwhile makes that the whole disk.
+
+**What remains.** The list stays with the owner's copy. If the disk moves before the comparison has ended, the standby is next compared by a scrub, or when its replacement begins.

@@ -622,6 +622,10 @@ pub struct CopyReport {
     /// this one's. An agent of version 10 does not say.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreadable_blocks: Vec<std::ops::Range<u64>>,
+    /// The copies that were this owner's standbys when it gave blocks new checksums, as after a crash, and that it has
+    /// yet to compare in those. An agent of version 11 does not say.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uncompared: Vec<CopyId>,
     /// The latest of the [`Orders::examinations`] of this copy whose findings this report has, or the default
     /// timestamp before the first. It is absent if the copy is not open, and from an agent of version 10.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -352,7 +352,11 @@ impl Cluster<'_> {
             Flaw::Lost | Flaw::Down | Flaw::Unfinished => true,
             Flaw::Unconfirmed => self.waiting(record).is_some() && !self.is_serving(record),
             Flaw::WrittenOff | Flaw::InDoubt | Flaw::Stale | Flaw::Unproven => false,
-            Flaw::Faulty { .. } | Flaw::Drive(_) | Flaw::Differs | Flaw::LacksBlocks => false,
+            Flaw::Faulty { .. }
+            | Flaw::Drive(_)
+            | Flaw::Differs
+            | Flaw::LacksBlocks
+            | Flaw::Uncompared => false,
         })
     }
 

@@ -40,6 +40,7 @@ mod state;
 mod sync_ack;
 mod sync_counter;
 mod tracking;
+mod uncompared;
 mod unreadable;
 mod volume;
 
@@ -72,6 +73,7 @@ pub use tracking::{
     Backlog, Backpressure, CopyBatch, Front, PeerTracker, ReceivedAhead, ResumeState, SentAhead,
     Staged, Tracker, TrackerTask, take_cut,
 };
+pub use uncompared::UncomparedStandbys;
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };

@@ -1,21 +1,22 @@
-"""An owner has damage that is older than its checksums, and its standby has the only sound block. The standby's host is evacuated while the
-link between the two is down, so the standby is replaced without a comparison. Its copy must not expire with no alert. With `control` the link
-stays up."""
+"""A bit flips in an owner's image, and a power cut costs that block its checksum, so its standby has the only sound block. The standby's
+host is evacuated while the link between the two is down, so the standby is replaced without a comparison. Its copy must not expire,
+and an alert must say so. With `control` the link stays up."""
 
 import glob
+import os
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 import sites
-from hidden_damage import damage_unnoticed
 from sites import OLD, OTHER, Machine, until
 
+DAMAGED = OLD ^ 0x80
 ash, birch, cedar = Machine("ash", "agent"), Machine("birch", "agent"), Machine("cedar", "agent controller")
 cedar.command = lambda role: Machine.command(cedar, role) + (["--keep-stale", "3s"] if role == "controller" else [])
 sites.start_all()
 sites.create(ash)
-# An owner keeps a separate checksum of its last few writes.
+# An owner keeps a separate checksum of its last few writes. These also leave their region open for 16 s at least.
 for block in range(1, 9):
     assert ash.write(OTHER, block)
 sites.protect(birch, "")
@@ -27,13 +28,19 @@ def sound_images() -> list[str]:
 
 
 assert until(lambda: len(sound_images()) == 2)
-damage_unnoticed(glob.glob(f"{ash.dir}/agent/copies/*/image.raw")[0], 0)
+with open(glob.glob(f"{ash.dir}/agent/copies/*/image.raw")[0], "r+b", buffering=0) as image:
+    image.write(bytes([DAMAGED]))
+    os.fsync(image)
 if "control" not in sys.argv:
     sites.cut(ash, birch)
+ash.cut_power()
+ash.start()
+assert until(lambda: ash.read() == DAMAGED), "the block has kept its checksum"
 sites.tw("evacuate --host birch")
 assert until(lambda: sites.tw("disk show db")["standby"]["host"] == "cedar", 60), sites.tw("alerts")
 if "control" not in sys.argv:
     sites.heal(ash, birch)
 is_gone = until(lambda: not sound_images(), 20)
 print(sites.copies(), sites.alerts())
-sites.verdict(is_gone, "the only sound version of a block has expired", "the sound block is kept")
+is_silent = not {"copy_kept", "copy_differs"} & set(sites.alerts())
+sites.verdict(is_gone or is_silent, "the only sound version of a block " + ("has expired" if is_gone else "has no alert"), "the sound block is kept")

@@ -463,6 +463,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             is_on_probation: false,
             fault_kind: None,
             unreadable_blocks: Vec::new(),
+            uncompared: Vec::new(),
             examined_for: None,
             was_retired_whole: false,
             holds_instant: None,

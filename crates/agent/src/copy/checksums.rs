@@ -10,11 +10,12 @@ use tokio::time::sleep;
 
 use super::handle::LocalCopy;
 use super::mending::{keep_mended, run};
+use super::unchecked::{keep_compared, note_unchecked};
 
 /// The time between two rounds of upkeep, which is as often as a log is settled. The constants here are judgements.
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
-/// After each step of proving, its drive is left alone for this many times as long as the step took.
-const PROVING_REST_FACTOR: u32 = 3;
+pub(super) const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// After each step of proving or comparing, its drive is left alone for this many times as long as the step took.
+pub(super) const REST_FACTOR: u32 = 3;
 /// The pause after an error. A drive may spend many seconds on a bad sector.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How often the blocks that could not be read get another try, if nothing else reads them.
@@ -40,7 +41,12 @@ pub(super) async fn keep_checked(copy: &LocalCopy) {
             if !start_if_due(copy) {
                 return;
             }
-            tokio::join!(keep_up(sums), prove(copy, sums), keep_mended(copy, sums));
+            tokio::join!(
+                keep_up(sums),
+                prove(copy, sums),
+                keep_mended(copy, sums),
+                keep_compared(copy)
+            );
         };
         Box::pin(work).await;
     }
@@ -68,13 +74,13 @@ async fn prove(copy: &LocalCopy, sums: &Arc<Checksums>) {
             retried_at = Instant::now();
         }
         let bytes = sums.unproven_bytes();
-        if bytes > 0 && is_live(copy) {
+        if bytes > 0 && is_live(copy) && note_unchecked(copy, sums).await {
             tracing::info!(bytes, "computing checksums");
             while sums.has_unproven_blocks() && is_live(copy) {
                 let turn = copy.drive.proving.lock().await;
                 let began = Instant::now();
                 let result = run(sums, Checksums::prove_some).await;
-                sleep(PAUSE_MAX.min(PROVING_REST_FACTOR * began.elapsed())).await;
+                sleep(PAUSE_MAX.min(REST_FACTOR * began.elapsed())).await;
                 drop(turn);
                 if let Err(error) = result {
                     tracing::warn!(%error, "cannot compute some checksums; will try again");

@@ -39,6 +39,7 @@ mod task;
 mod template;
 #[cfg(test)]
 mod tests;
+mod unchecked;
 mod verify;
 mod vigil;
 

@@ -123,6 +123,7 @@ impl LocalCopy {
             unreadable_blocks: Vec::from_iter(
                 volume.unreadable().get().iter().map(|it| it.numbers()),
             ),
+            uncompared: volume.uncompared().get(),
             examined_for,
         });
 

@@ -1,5 +1,7 @@
 //! Compares an owner with each of its replicas, for `tidewater disk verify`, for scrubbing, and before a promotion.
+//! An owner that has none is read, so that its blocks meet their checksums.
 
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +9,7 @@ use std::time::Duration;
 use tidewater_api::agent::{Comparison, ScrubSlice, Verified};
 use tidewater_mirror::{SCRUB_PART_BYTES, VerifyMode};
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired};
-use tidewater_volume::{BLOCK_BYTES, block_count, unblock};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, BlockSet, Image, block_count, unblock};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::handle::LocalCopy;
@@ -41,7 +43,9 @@ pub(crate) enum VerifyError {
          repaired. Have the guest write that block. Or remove that copy, which is kept, and move the disk"
     )]
     BeyondRepair(HostName, u64),
-    #[error("it has no standby, or it is being moved")]
+    #[error("the owner cannot read its image: {0}")]
+    Image(#[from] io::Error),
+    #[error("it is being moved")]
     NotScrubbable,
     #[error("it was called off")]
     CalledOff,
@@ -73,11 +77,12 @@ async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified,
         .filter(|_| copy.has_opened())
         .ok_or(VerifyError::NotServing)?;
     let mut compared = Vec::new();
-    let mut bytes_unreadable = 0;
+    let (mut bytes_unreadable, mut is_alone) = (0, true);
     for replica in record.replicas() {
         // The destination of a move that waits for its turn has been sent nothing.
         let mirror = copy.mirror(replica.copy);
         if (mirror.as_ref()).is_none_or(|mirror| !mirror.stats().is_waiting) {
+            is_alone = false;
             let findings = mirror.as_ref().map_or(0, |mirror| mirror.findings());
             // A promotion waits only for its own standby.
             let is_bystander = record
@@ -114,6 +119,11 @@ async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified,
             });
         }
     }
+    let mut from = 0;
+    while is_alone && from < block_count(copy.volume.size_bytes()) {
+        let part = check_part(copy, from).await?;
+        (from, bytes_unreadable) = (part.end_block, bytes_unreadable + part.bytes_unreadable);
+    }
     // A difference and its repair must be stored, so it comes before the bad sector, which has its own alert.
     if bytes_unreadable > 0 && compared.is_empty() {
         return Err(VerifyError::Unreadable(bytes_unreadable));
@@ -137,8 +147,8 @@ fn expect_repairable(copy: &LocalCopy, replica: &CopyLocation) -> Result<(), Ver
     }
 }
 
-/// Compares the standby with the owner, in small parts with pauses between them. It stops early at a
-/// difference, and once `is_wanted` returns false.
+/// Compares the standby with the owner, or reads an owner that has none, in small parts with pauses between them. It stops
+/// early at a difference, and once `is_wanted` returns false.
 pub(crate) async fn scrub(
     copy: &LocalCopy,
     slice: ScrubSlice,
@@ -146,7 +156,7 @@ pub(crate) async fn scrub(
 ) -> Result<Verified, VerifyError> {
     let standby = || {
         let record = copy.record_cache.record()?;
-        let standby = record.standby.as_ref()?.location.clone();
+        let standby = record.standby.as_ref().map(|it| it.location.clone());
         record.foreground_move().is_none().then_some(standby)
     };
     let replica = standby().ok_or(VerifyError::NotScrubbable)?;
@@ -160,10 +170,13 @@ pub(crate) async fn scrub(
     let has_reached_end = |block| block >= block_count(copy.volume.size_bytes());
     loop {
         let from = total.end_block;
-        let (part, ()) = tokio::join!(
-            compare(copy, &replica, VerifyMode::Scrub { from }),
-            sleep(pause)
-        );
+        let part = async {
+            match &replica {
+                Some(replica) => compare(copy, replica, VerifyMode::Scrub { from }).await,
+                None => check_part(copy, from).await,
+            }
+        };
+        let (part, ()) = tokio::join!(part, sleep(pause));
         let part = part?;
         total = tidewater_mirror::Comparison {
             bytes_compared: total.bytes_compared + part.bytes_compared,
@@ -176,12 +189,43 @@ pub(crate) async fn scrub(
             && is_wanted();
         if !goes_on {
             return Ok(Verified {
-                compared: vec![report(&replica, total)],
+                compared: Vec::from_iter(replica.iter().map(|it| report(it, total))),
                 resume_at: Some(total.end_block).filter(|block| !has_reached_end(*block)),
                 ..Verified::default()
             });
         }
     }
+}
+
+/// Reads the next part of an owner's data, from block `from` on. A block that fails is listed, as it is for any reader.
+async fn check_part(
+    copy: &LocalCopy,
+    from: u64,
+) -> Result<tidewater_mirror::Comparison, VerifyError> {
+    let volume = Arc::clone(&copy.volume);
+    Ok(unblock(move || read_part(volume.image(), from)).await?)
+}
+
+fn read_part(image: &Image, from: u64) -> io::Result<tidewater_mirror::Comparison> {
+    let (mut rest, mut bad) = (from * BLOCK_BYTES..image.size_bytes(), BlockSet::default());
+    let mut bytes_compared = 0;
+    while bytes_compared < SCRUB_PART_BYTES && !rest.is_empty() {
+        let Some(data) = image.data_in(rest.clone()).next().transpose()? else {
+            rest.start = rest.end;
+            break;
+        };
+        let end = data.end.min(data.start + SCRUB_PART_BYTES - bytes_compared);
+        let blocks = BlockRange::covering(data.start..end);
+        image.read_what_is_readable(blocks, &mut bad)?;
+        bytes_compared += blocks.len_bytes();
+        rest.start = blocks.end * BLOCK_BYTES;
+    }
+    Ok(tidewater_mirror::Comparison {
+        bytes_compared,
+        bytes_different: 0,
+        bytes_unreadable: bad.iter().map(|run| run.len_bytes()).sum(),
+        end_block: block_count(rest.start),
+    })
 }
 
 /// Compares a standby for which a replacement is being seeded from this copy, which may be the damaged one. A
@@ -197,7 +241,7 @@ pub(super) async fn compare_leaving_standby(copy: &LocalCopy, standby: &CopyLoca
     }
 }
 
-async fn compare(
+pub(super) async fn compare(
     copy: &LocalCopy,
     replica: &CopyLocation,
     mode: VerifyMode,

@@ -8,10 +8,12 @@
 use std::collections::BTreeSet;
 
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{Change, DiskId, DiskRecord, Retired};
+use tidewater_ownership::{Change, DiskId, DiskRecord, KeepReason, Retired};
 
+use crate::changes::keep;
 use crate::cluster::Cluster;
 use crate::config::Config;
+use crate::disks::Flaw;
 use crate::store::RegistryUpdate;
 use crate::{clock, disks, standbys};
 
@@ -60,7 +62,8 @@ pub(super) fn fate(
     }
 }
 
-/// The updates that discard those retired copies of `disks` whose retention has ended. The disks whose updates
+/// The updates that discard those retired copies of `disks` whose retention has ended, or keep them for an
+/// operator if their owner has never compared them. The disks whose updates
 /// are held back stay in the set, to be looked at again.
 pub(crate) fn expired_copies(
     cluster: &Cluster,
@@ -80,12 +83,18 @@ pub(crate) fn expired_copies(
     let discards = records.filter_map(|record| {
         // A move that is queued for that host will take the copy over.
         let destination = record.moving.as_ref().map(|job| &job.to.host);
+        let flaw = |it: &Retired| disks::owner_flaw_beside(cluster, record, it.location.copy);
         let mut expired = (record.retired.iter().filter(is_expired))
-            .filter(|it| disks::owner_flaw_beside(cluster, record, it.location.copy).is_none())
+            .filter(|it| matches!(flaw(it), None | Some(Flaw::Uncompared)))
             .filter(|retired| !standbys::may_hold_last_common_point(cluster, record, retired));
         let unwanted = expired.find(|retired| Some(&retired.location.host) != destination)?;
-        let copy = unwanted.location.copy;
-        let update = disks::revise(cluster, record, &[Change::Discard { copy }]).ok()?;
+        let at = &unwanted.location;
+        let change = match flaw(unwanted) {
+            // A retired copy cannot be compared any more, so this flaw would never end.
+            Some(_) => keep(at, record.epoch, KeepReason::AheadOfOwner),
+            None => Change::Discard { copy: at.copy },
+        };
+        let update = disks::revise(cluster, record, &[change]).ok()?;
         disks.extend(update.why_held_back().map(|_| record.id));
         Some(update)
     });

@@ -52,6 +52,8 @@ pub(crate) enum Flaw<'a> {
     Differs,
     #[error("has lost blocks that the other may have")]
     LacksBlocks,
+    #[error("has taken blocks unchecked, and has not been compared with the other since")]
+    Uncompared,
     #[error("has not been shown to work within {ANSWER_SECONDS} s")]
     Unproven,
 }
@@ -128,7 +130,14 @@ fn flaw_beside<'a>(
     };
     flaws(cluster, record, at).next().or_else(|| {
         let (other, _) = record.copies().find(|(it, _)| it.copy == other)?;
-        may_have_more(other).then_some(Flaw::LacksBlocks)
+        // A standby that still has its role will be compared, and is not given up before it has been retired.
+        let is_uncompared = record
+            .retired_copy(other.copy)
+            .is_some_and(|it| it.is_expendable())
+            && (cluster.copy_report(at)).is_some_and(|it| it.uncompared.contains(&other.copy))
+            && may_hold_data(cluster, other);
+        (may_have_more(other).then_some(Flaw::LacksBlocks))
+            .or(is_uncompared.then_some(Flaw::Uncompared))
     })
 }
 

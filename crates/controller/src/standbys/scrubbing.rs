@@ -1,4 +1,6 @@
-//! Decides which disks are due to be compared with their standbys, and stores what a scrub has found.
+//! Decides which disks are due to be scrubbed, and stores what a scrub has found.
+//!
+//! A scrub compares a disk with its standby. If it has none, its blocks are only read against their checksums.
 //!
 //! A *pass* over a disk of 2 TB takes more than a day at the default rate. So it is made of *slices* of a few
 //! minutes, and the registry stores where the last one ended. A new leader, a restarted agent or a move
@@ -22,7 +24,7 @@ pub(crate) struct Candidate {
     last_good: Timestamp,
     pub disk: DiskId,
     pub owner: HostName,
-    pub standby: HostName,
+    pub standby: Option<HostName>,
     pub from_block: u64,
 }
 
@@ -40,7 +42,7 @@ pub(crate) fn candidate(
     // The first 48 bits of an id are its time in milliseconds.
     let created_at = (record.id.as_u64_pair().0 >> 16) / 1000;
     let last_good = finished_at.unwrap_or(clock::from_unix_seconds(created_at));
-    let standby = &record.standby.as_ref()?.location;
+    let standby = record.standby.as_ref().map(|it| &it.location);
     // A time that lies far ahead came from a wrong clock, and must not put the scrub off for good.
     let is_due =
         resume_at.is_some() || Timestamp::now().duration_since(last_good).abs() >= interval;
@@ -48,14 +50,15 @@ pub(crate) fn candidate(
         && cluster.catalog.is_settled(record)
         && cluster.is_serving(record)
         && record.foreground_move().is_none()
-        && !record.differs(standby.copy)
-        && standbys::is_caught_up(cluster, record, standby);
+        && standby.is_none_or(|it| {
+            !record.differs(it.copy) && standbys::is_caught_up(cluster, record, it)
+        });
     can_start.then(|| Candidate {
         is_new_pass: resume_at.is_none(),
         last_good,
         disk: record.id,
         owner: record.owner.host.clone(),
-        standby: standby.host.clone(),
+        standby: standby.map(|it| it.host.clone()),
         from_block: resume_at.unwrap_or(0),
     })
 }
@@ -70,8 +73,7 @@ pub(crate) fn conclude(
     result: &Verified,
 ) -> Option<RegistryUpdate> {
     let record = cluster.catalog.disks.get(&slice.disk)?;
-    let compared = result.compared.first()?;
-    if compared.bytes_different > 0 {
+    if let Some(compared) = result.compared.iter().find(|it| it.bytes_different > 0) {
         let difference = Difference {
             replica: CopyLocation {
                 host: compared.host.clone(),
@@ -98,6 +100,9 @@ pub(crate) fn conclude(
     let update = cluster.new_update().replace(&slice.disk, read, &entry);
     Some(match result.resume_at {
         Some(_) => update,
+        None if result.compared.is_empty() => {
+            update.note(format!("a scrub has read all of {}", record.name))
+        }
         None => update.note(format!(
             "a scrub of {} has found no difference",
             record.name

@@ -1,4 +1,4 @@
-//! Has each disk compared with its standby every `--scrub-interval`. `standbys::scrubbing` chooses the disks.
+//! Has each disk scrubbed every `--scrub-interval`. `standbys::scrubbing` chooses the disks.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
@@ -93,7 +93,7 @@ impl Scrubber<'_> {
         self.postponed.retain(|_, until| *until > Instant::now());
         let mut candidates = Vec::new();
         let mut disks = std::mem::take(&mut self.freed);
-        disks.extend(controller.read(|it| self.cursor.next(&it.catalog.index.protected)));
+        disks.extend(controller.read(|it| self.cursor.next(&it.catalog.index.live)));
         controller.read_in_slices(&Vec::from_iter(disks), |cluster, disks| {
             let records = cluster.catalog.records(disks);
             let records = records.filter(|record| !self.postponed.contains_key(&record.id));
@@ -107,7 +107,9 @@ impl Scrubber<'_> {
             .map(|(it, _)| (it.owner.clone(), it.standby.clone()));
         let (mut owners, mut standbys): (HashSet<_>, HashSet<_>) = busy.unzip();
         for candidate in candidates {
-            if owners.contains(&candidate.owner) || standbys.contains(&candidate.standby) {
+            let is_standby_busy =
+                candidate.standby.is_some() && standbys.contains(&candidate.standby);
+            if owners.contains(&candidate.owner) || is_standby_busy {
                 continue;
             }
             let slice = ScrubSlice {

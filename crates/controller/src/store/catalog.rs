@@ -86,6 +86,8 @@ pub(crate) struct Index {
     pub renamed: BTreeSet<DiskId>,
     /// Disks with a standby.
     pub protected: BTreeSet<DiskId>,
+    /// Disks that have not been deleted.
+    pub live: BTreeSet<DiskId>,
     /// Disks whose standby is excused.
     pub excused: BTreeSet<DiskId>,
     /// Disks of the VMs that are protected as a unit.
@@ -598,6 +600,7 @@ impl Index {
             (&mut self.differing, !record.differences.is_empty()),
             (&mut self.renamed, !record.deleted && is_renamed(record)),
             (&mut self.protected, record.standby.is_some()),
+            (&mut self.live, !record.deleted),
             (&mut self.excused, record.has_excused_standby()),
             (&mut self.in_units, !record.protected_with.is_empty()),
             (

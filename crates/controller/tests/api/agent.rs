@@ -603,6 +603,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         is_on_probation: false,
         fault_kind: None,
         unreadable_blocks: Vec::new(),
+        uncompared: Vec::new(),
         examined_for: None,
         was_retired_whole: false,
         holds_instant: None,

@@ -210,7 +210,7 @@ impl ForPeople for Verification {
     fn for_people(&self) -> String {
         if self.compared.is_empty() {
             return format!(
-                "{} has no second copy that should equal its owner's.",
+                "{} has no second copy that should equal its owner's. No damaged block was found.",
                 self.disk
             );
         }

@@ -48,7 +48,7 @@ use crate::state::Identity;
 use crate::storage::{
     Directory, File, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space, unblock,
 };
-use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, Runs, block_count};
+use crate::units::{BlockRange, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
 
 const LOG_FILE: &str = "sums.log";
@@ -223,9 +223,15 @@ impl Checksums {
     /// Returns how much of the disk has no checksums yet. That may include holes, but not the blocks that could not be
     /// read. This never waits for I/O.
     pub fn unproven_bytes(&self) -> u64 {
+        self.unproven_runs().iter().map(|run| run.len_bytes()).sum()
+    }
+
+    /// Returns the blocks that [`Checksums::unproven_bytes`] counts, in order. This never waits for I/O.
+    pub fn unproven_runs(&self) -> Runs {
         let state = self.state.lock();
         let runs = state.to_prove(self.all_blocks().numbers());
-        runs.map(|run| (run.end - run.start) * BLOCK_BYTES).sum()
+        runs.map(|run| BlockRange::new(run.start, run.end))
+            .collect()
     }
 
     /// Whether [`Checksums::unproven_bytes`] is above 0. This is quicker.

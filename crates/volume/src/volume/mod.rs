@@ -47,7 +47,8 @@ use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
 use crate::storage::{Directory, Piece, Slot, Witness, Word, block_on, free_memory};
 use crate::sync_ack::SyncAckWaiter;
 use crate::tracking::{Backpressure, Tracker};
-use crate::units::{BLOCK_BYTES, block_count};
+use crate::uncompared::UncomparedStandbys;
+use crate::units::{BLOCK_BYTES, BlockRange, block_count};
 use crate::unreadable::UnreadableBlocks;
 use crate::write_op::WriteOp;
 
@@ -79,6 +80,7 @@ pub struct Volume {
     notes: NotesFile,
     unreadable: Arc<UnreadableBlocks>,
     differences: DifferencesFile,
+    uncompared: UncomparedStandbys,
     pub(crate) last_write: LastWrite,
     pub(crate) image: Arc<Image>,
     replica: Replica,
@@ -249,12 +251,14 @@ impl Volume {
         }
         let unreadable = Arc::new(UnreadableBlocks::open(&directory, identity.disk)?);
         image.set_unreadable(&unreadable);
+        let whole_disk = BlockRange::covering(0..image.size_bytes());
         Ok(Some(Self {
             open_id: directory.salt()?,
             drive: (directory.metadata(Path::new(IDENTITY_FILE))).map(|it| it.device),
             notes,
             unreadable,
             differences: DifferencesFile::open(&directory)?,
+            uncompared: UncomparedStandbys::open(&directory, whole_disk)?,
             last_write: LastWrite::default(),
             lost_writes: (state.get().cache == Cache::Lost).into(),
             has_won: false.into(),
@@ -512,6 +516,11 @@ impl Volume {
         &self.differences
     }
 
+    /// Returns the list of the standbys that this owner has yet to compare in the blocks which it has taken unchecked.
+    pub fn uncompared(&self) -> &UncomparedStandbys {
+        &self.uncompared
+    }
+
     /// Starts tracking writes, unless they are tracked already, and runs `with` before tracking can
     /// stop again. The caller uses `with` to add its peer.
     pub fn track<T>(&self, with: impl FnOnce(&Arc<Tracker>) -> io::Result<T>) -> io::Result<T> {
@@ -654,6 +663,7 @@ impl Volume {
         self.notes.close();
         self.unreadable.close();
         self.differences.close();
+        self.uncompared.close();
         self.doubt.close();
         self.last_write.close();
         let was_open = self.state.check_open().is_ok();

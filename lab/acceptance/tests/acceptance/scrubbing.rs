@@ -63,6 +63,39 @@ fn a_scrub_has_a_block_repaired_that_fails_its_checksum_on_either_host() -> Resu
 }
 
 #[test]
+fn a_verification_or_a_scrub_finds_the_damage_of_a_disk_that_has_no_replica() -> Result<()> {
+    for (builder, is_scrubbed) in [(three_hosts()?, false), (scrubbing_at("16MB")?, true)] {
+        run_scenario(builder, |cluster| {
+            let uri = cluster.cli().disk_create("db", 64 * MIB, "ash")?.attach_uri;
+            let guest = Connection::open(&uri)?;
+            for offset in (0..48 * MIB).step_by(4 << 20) {
+                guest.write(offset, &[3; 1 << 20])?;
+            }
+            cluster.operate("disk verify db")?;
+
+            let image = File::options()
+                .write(true)
+                .open(cluster.image("db", "ash")?)?;
+            image.write_all_at(&[2], 40 * MIB + 4096)?;
+
+            if !is_scrubbed {
+                let error = cluster.operate("disk verify db").unwrap_err();
+                ensure!(
+                    format!("{error:#}").contains("cannot read 4096 bytes"),
+                    "{error:#}"
+                );
+            }
+            wait_for("the alert", TIMEOUT, || {
+                let alerts = cluster.operate("alerts")?.to_string();
+                ensure!(alerts.contains("has damaged 4096 bytes"), "{alerts}");
+                Ok(())
+            })
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_scrub_finds_a_damaged_block_and_a_repair_keeps_the_standbys_version() -> Result<()> {
     run_scenario(scrubbing_at("16MB")?, |cluster| {
         let uri = cluster.cli().disk_create("db", 64 * MIB, "ash")?.attach_uri;

@@ -85,6 +85,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         is_on_probation: false,
         fault_kind: None,
         unreadable_blocks: Vec::new(),
+        uncompared: Vec::new(),
         examined_for: None,
         was_retired_whole: false,
         holds_instant: None,
