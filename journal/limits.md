@@ -95,6 +95,16 @@ The harmless twin is a migration whose last step came after that write. A handov
 
 The harmless twin is a boot. NBD carries requests and nothing else, and a guest that has booted may make the same ones. The rules that guessed from their pattern are what [handovers](handover.md) replaced.
 
+## Outdated memory under a later name
+
+The harmless twin is the restore of the memory that was saved last, under that same name. NBD carries nothing of a guest's memory. So the controller gets the same command in both, and the agent the same connection, and the outdated guest may make the same requests as the sound one.
+
+## Waking looks like booting
+
+The harmful twin is a guest that suspends to RAM after the loss and wakes. If no firmware opens a disk, both reset the device, start the same driver, and may make the same requests. So any rule gives both the same answer, and only failing the boot loses nothing.
+
+That holds for a guest which had flushed everything too, once its agent has restarted: the new agent cannot know that, unless each write and flush is recorded outside its memory. An agent that has not restarted could know it. It once served such a guest, and [that mechanism was removed](bugs/guest-that-sleeps-is-not-told-of-lost-writes.md) for one rule that an operator can predict.
+
 ## Review 965
 
 The harmless twin is one client that opens a second connection, as NBD allows. TCP names no process, as in history 1.

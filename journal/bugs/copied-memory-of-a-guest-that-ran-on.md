@@ -1,6 +1,6 @@
 # A copy of the memory of a guest that ran on was restored, and wrote
 
-Date: 2027-01-09. Found by a review of the known issues. Status: partly fixed.
+Date: 2027-01-09. Found by a review of the known issues. Status: fixed.
 
 ## How it showed
 
@@ -10,9 +10,9 @@ A guest was paused and its memory copied. It then ran on, wrote, and was shut do
 
 Both memories are of the same run.
 
-## Fix
+## The first fix
 
-On vhost-user an agent notes where the rings stood at each of a guest's last 32 stops, once the guest has run on. It puts them into the disk's record as the run ends, which comes before any `--resume`. Memory that arrives on any host with its rings stopped at such a place gets only errors, unless the run has ended there too.
+On vhost-user an agent noted where the rings stood at each of a guest's last 32 stops, once the guest has run on. It puts them into the disk's record as the run ends, which comes before any `--resume`. Memory that arrives on any host with its rings stopped at such a place gets only errors, unless the run has ended there too.
 It keeps the outdated stops, and not the valid one, so that a file which a power cut has set back cannot spoil sound memory.
 
 Independent testing then found three ways past that, and reading found a fourth.
@@ -23,18 +23,23 @@ Independent testing then found three ways past that, and reading found a fourth.
 | was restored after a tool had read the disk | The tool's run replaced the stops, and the successor trusted all memory. | A run with no stops leaves them in the record. Only an operator's word drops them. |
 | was restored paused, and its agent restarted after the handover | The stops were those of the former holder. | The handover passes them to the new run. |
 
+That left NBD open, and on vhost-user a 33rd pause, a tool that came before the run's end was recorded, and a restored guest that migrated while paused. A list of bad places can never be complete.
+
+## The fix
+
+`--resume` takes `ended_run`, which the controller shows only once the run has ended. It is the run's name with a check value, so a script cannot make it up by mistake. A script that copies a running guest's memory has no name for it, on either protocol. A run on TCP has ended once its last client has said goodbye, which its host reports.
+
+On vhost-user the record keeps only the last stop of the latest run that has ended. Memory that is marked by that run or an earlier one must stand there. The mark says which run it is from, so nothing is passed on in a handover, and a guest that migrates before it is resumed is checked on its next host. The agent records a run's end before it asks for the next run.
+If the agent last saw the guest running, only memory that no agent has marked as stopped is taken, since that may have been saved while the agent was dead.
+
+A name that counts writes was rejected. It needs a count that is exact across the owner's moves and crashes.
+
 ## Cost and remainder
 
-A record holds up to 32 more numbers, and only after `upgrade finish`. Older stops are not checked, and neither are those that the host has forgotten in a crash, or that had not reached the record when the next run began.
-Nor are they checked on a further host, if the restored guest migrates before it is resumed. Independent testing of this fix showed the last two, too late for an attempt.
-Keeping only the valid stop would have no such bound. It was not built, because every mistake in that one number would cost a sound guest its memory.
-
-On NBD nothing can be done while a run's name is read before the save, as the manual says and scripts do. Take two histories of a guest that writes twice. In one, its memory is copied between the writes. In the other it is only paused there, and is saved after the second.
-The agent gets the same requests and the same exit in both, and the controller the same name. The restored guest may make the same requests too, and the second history must be accepted.
-
-A name that counts writes, and must be read while the guest is paused, would tell them apart. It needs a count that is exact across the owner's moves and crashes, and breaks every script that saves. That was not tried, so the defect stays open.
+Scripts that save must change. An agent that is killed within a millisecond of a save may not have stored that stop, and the memory is then refused, which `--force` overrides. So a migration's source leaves no last stop, because its handover vouches for the memory.
+Until `upgrade finish` only the name is checked. [On NBD, a later run's name still passes.](../limits.md#outdated-memory-under-a-later-name)
 
 ## Tests
 
-`guests.rs` in `ownership` has the rules. The stories are `operator_misleads_the_agent.py copied-memory vhost` and `copied_memory_is_let_in.py`, whose case `sound-without-agent` requires that sound memory is accepted.
-The first one's cases `copied-memory nbd` and `many-pauses` are expected to fail, and so is `copied_memory_slips_past_its_stops.py`.
+`guests.rs` in `ownership` has the rules, and `the_next_host_finds_the_rings_where_they_have_stopped` in `vhost` the position. The stories are `operator_misleads_the_agent.py`, `copied_memory_slips_past_its_stops.py` and `copied_memory_is_let_in.py`, whose case `sound-without-agent` requires that sound memory is accepted.
+On vhost-user each of them tries the run's own name, and then the name that it has got by ending.

@@ -1,6 +1,6 @@
 # A guest that slept was not told of its lost writes
 
-Date: 2027-01-09. Found by independent testing of the clients. Status: partly fixed.
+Date: 2027-01-09. Found by independent testing of the clients. Status: fixed.
 
 ## How it showed
 
@@ -10,7 +10,7 @@ A Linux guest on vhost-user lost an unflushed write in its owner's power cut. It
 
 A guest resets its device when it sleeps, and QEMU then drops the inflight region. The agent took every new region for a reboot.
 
-## Fix
+## The first fixes
 
 The agent keeps the guest's write session with its run, in `runs.json`, until the guest has stopped with all its writes durable or has had an error. After a reset the guest still relies on that session.
 
@@ -29,21 +29,22 @@ Firmware is known by not accepting indirect descriptors. While firmware still ha
 Independent testing found two regressions in that. A guest that was reset while its agent was down never booted again, because the new agent had seen no kernel before the firmware. And a disk that was plugged in anew kept its errors.
 So firmware now counts as a boot whenever a kernel is known to have followed it, and a new device relies on nothing. `guest_reset_without_its_agent_never_boots.py` and `replugged_disk_gives_errors.py` show both.
 
+The guesses remained for a guest whose firmware opens no disk, and for one that had migrated, and each let a woken guest through. A third case was found by reading: memory that had been refused as outdated was served once it had slept, since no write session had ended.
+
+## The fix
+
+Only firmware or a new device ends a guest's errors, whatever has caused them. Firmware is known by the features that SeaBIOS and OVMF accept (`vhost/firmware.rs`), so the agent needs no memory of earlier drivers. The count of unflushed writes, the guess from the first sector, and the rule that an error ends the reliance are all deleted.
+
+A guest that migrates asleep has no ring for a mark. So the disk's record has the oldest session that its holder's guest may rely on, and a successor that finds no mark takes that over. The holder's host raises it, and needs to only after a loss.
+Sending it at the handover was rejected, because a silent source would then count as a yes. As it is, a late word only refuses a sound guest.
+
 ## Cost and remainder
 
-After a loss, `kexec` no longer ends the errors, and a reset that the agent has missed entirely must be repeated. Each write counts one atomic addition, whose cost was not measured.
-At first, writes from before the connection counted as unflushed. A data disk then gave errors after a reboot if its agent had restarted or its guest had migrated, which `data_disk_gives_errors_after_its_reboot.py` showed. That part was taken out.
-
-The guesses remain for two kinds of guest.
-
-- **Its firmware opens none of its vhost-user disks.** Waking and booting then both reset the device and start the same driver, and a woken guest may make any request that a boot makes.
-  So any rule gives both the same answer, and either serves a woken guest or fails a boot. Only having no unflushed writes would avoid the choice, by a sync for every write or by keeping them for replay. Neither was tried.
-- **It has migrated since its boot, or has booted under an earlier release.** The agent has not seen its firmware. If it migrates while asleep, it also has no ring that could carry a mark. Passing both facts on with the handover was not tried.
+[A VM whose firmware opens no disk](../limits.md#waking-looks-like-booting) needs a new hypervisor after a loss, even if it had flushed everything. Writes no longer count an atomic addition.
+Until `upgrade finish` the record has no such word, so a guest that migrates asleep is refused if its disk has ever had a loss.
+A refusal without a loss, as of outdated memory, reaches the record a moment later. It does not follow a sleeping guest whose host has been cut off from the controllers since.
 
 ## Tests
 
-`a_guest_that_resets_its_device_is_told_of_a_loss_unless_it_boots_or_had_flushed`, `a_reset_on_one_connection_is_a_boot_only_with_another_driver_or_no_unflushed_write` and `a_loss_follows_a_guest_that_has_woken_and_has_made_no_request_since` are in `vhost`.
-`a_boot_on_one_disk_ends_the_reliance_on_another_unless_that_has_begun_anew` is in `ownership`.
-
-The stories run Linux on SeaBIOS. They are `woken_guest_is_served_after_a_loss.py`, whose variants `no-firmware` and `migrates` are expected to fail, and `data_disk_gives_errors_after_its_reboot.py`, whose variant `unflushed` is.
-The first, like `guest_that_sleeps_is_not_told_of_lost_writes.py`, no longer requires that the power cut has really lost the write. That failed now and then, and the guest must get errors either way.
+`only_firmware_ends_the_errors_of_a_guest_that_has_reset_its_device` is in `vhost`, and `a_guest_that_migrates_asleep_takes_its_reliance_along` in `ownership`.
+`woken_guest_is_served_after_a_loss.py` runs Linux on SeaBIOS, and `sleeping_guest_migrates.py` a scripted guest. The first does not require that the power cut has really lost the write, since the guest must get errors either way.

@@ -274,7 +274,8 @@ pub struct Report {
     /// version 10 does not know.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fenced_guests: Option<BTreeSet<DiskName>>,
-    /// Pairs of runs of an attachment. The second has ended, and no run after the first has written.
+    /// Pairs of runs of an attachment. The second has ended, and no run after the first has written. They
+    /// are the same for clients on TCP that have written, and have said goodbye.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unwritten_runs: BTreeMap<DiskId, (RunId, RunId)>,
     /// The disks whose sockets an earlier agent has left since the host booted, and that no orders have attached since.

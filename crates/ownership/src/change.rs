@@ -11,6 +11,7 @@ use crate::attachments::{AttachMode, AttachmentNumber, NewcomerStep};
 use crate::backups::BackupChange;
 use crate::ids::{CopyId, DiskId, Epoch, HostName, MoveId, Position};
 use crate::io_limits::IoLimits;
+use crate::memory::{LastStop, Reliance};
 use crate::provisioning::Provisioning;
 use crate::record::{CopyLocation, Difference, KeepReason, Mode, Move, MoveStats};
 use crate::runs::{Process, RunId, RunName};
@@ -283,18 +284,36 @@ pub enum Change {
         /// The size that its guest has been told.
         size_bytes: u64,
     },
-    /// Like [`Change::EndRun`], for a run whose memory may have been copied.
+    /// What an agent of version 11 may send in place of [`Change::EndRun`].
     EndRunAfterStops {
         /// The run's host.
         host: HostName,
         /// The run that has ended.
         run: RunId,
-        /// Where its guest's rings stood at the stops after which it has run on.
+        /// Nothing reads this.
         outdated_stops: Vec<u64>,
     },
     /// Like [`Change::TrustMemory`], for memory of an earlier run after which nothing has written. No operator has
     /// vouched for it, so it is still refused if its guest has run on.
     TrustEarlierRun,
+    /// Like [`Change::EndRun`], for a run that has had a guest on vhost-user.
+    EndRunAt {
+        /// The run's host.
+        host: HostName,
+        /// The run that has ended.
+        run: RunId,
+        /// Where its guest was last seen.
+        last_stop: LastStop,
+    },
+    /// Sets [`crate::DiskRecord::reliance`].
+    NoteReliance {
+        /// The holder's host.
+        host: HostName,
+        /// The holder's latest run.
+        run: RunId,
+        /// What its guest may rely on.
+        reliance: Reliance,
+    },
 }
 
 impl Change {
@@ -320,6 +339,8 @@ impl Change {
             Self::Bind { host, .. }
             | Self::EndRun { host, .. }
             | Self::EndRunAfterStops { host, .. }
+            | Self::EndRunAt { host, .. }
+            | Self::NoteReliance { host, .. }
             | Self::NoteToldSize { host, .. } => Some(host),
             _ => None,
         }

@@ -12,18 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachments::{AttachmentNumber, Entry};
 use crate::ids::{DiskId, DiskName, Epoch, HostName};
+use crate::memory::{LastStop, Reliance};
 use crate::record::DiskRecord;
 use crate::refusal::Refusal;
 use crate::runs::{Process, RunId};
-
-/// How many of a guest's past stops are remembered. It is a judgement.
-pub(crate) const STOPS_MAX: usize = 32;
-
-/// How a `position` is listed once a request has been answered beyond it. That also outdates memory which was copied
-/// there with no agent to mark it as stopped. Such memory is sound if its guest had only been resumed.
-pub fn passed(position: u64) -> u64 {
-    !position
-}
 
 /// One process's use of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,6 +40,9 @@ pub struct Guest {
     /// The start of the write session in which its guest may have made writes that are not durable.
     #[serde(default)]
     relies_since: Option<Epoch>,
+    /// Whether its guest has been refused on vhost-user, and has not booted since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_failed: bool,
     /// Whether a guest in it has used the disk over vhost-user. Any memory that comes later is from the past.
     #[serde(default)]
     has_begun: bool,
@@ -57,16 +52,12 @@ pub struct Guest {
     /// The same, once this run has ended.
     #[serde(default)]
     left_as_after: Option<RunId>,
-    /// Where the rings of its guest stand, if that has stopped.
-    #[serde(default)]
-    stopped_at: Option<u64>,
-    /// The same, for the latest stops after which it has run on. Memory that was copied at one of those is outdated.
-    /// Once a request has been answered after a stop, its position is kept as [`passed`].
-    #[serde(default)]
-    past_stops: Vec<u64>,
-    /// Whether a kernel has taken the disk over from firmware, which will take it back when the guest reboots.
+    /// Where its guest on vhost-user was last seen.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_stop: Option<LastStop>,
+    /// Whether its guest has booted here, or has been given a new device, and so relies on nothing from another host.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    shows_boots: bool,
+    has_booted: bool,
     /// Whether its guest is being served on the vhost-user socket.
     #[serde(skip)]
     is_served: bool,
@@ -107,6 +98,79 @@ impl Guest {
     /// If its run has ended and has written nothing, this is the last run that may have written, and then its own.
     pub fn unwritten_runs(&self) -> Option<(RunId, RunId)> {
         Some((self.left_as_after?, self.run))
+    }
+
+    /// The same, but also for clients on TCP that have written and said goodbye. No record shows that their run is over.
+    pub fn ended_runs(&self) -> Option<(RunId, RunId)> {
+        let is_over = self.process == Process::Remote && self.has_closed;
+        (self.unwritten_runs()).or(is_over.then_some((self.run, self.run)))
+    }
+
+    /// Where its guest on vhost-user was last seen.
+    pub fn last_stop(&self) -> Option<LastStop> {
+        self.last_stop
+    }
+
+    /// Whether a guest in it has been bound to a write session.
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    /// What its guest relies on, as far as this host has seen.
+    pub fn reliance(&self) -> Option<Reliance> {
+        match self.has_failed {
+            true => Some(Reliance::Broken),
+            false => self.relies_since.map(Reliance::Since),
+        }
+    }
+
+    /// What `record` must tell a successor of this guest. There is nothing until this host knows more than the record.
+    pub fn reliance_to_hand_over(&self, record: &DiskRecord) -> Option<Reliance> {
+        let present = Reliance::Since(record.no_loss_since);
+        (self.reliance()).or((self.has_begun || self.has_booted).then_some(present))
+    }
+
+    /// Notes that its guest may have come with memory that does not show what it relies on, as when it was asleep.
+    pub fn inherit(&mut self, reliance: Reliance) {
+        match reliance {
+            _ if self.has_booted => {}
+            Reliance::Since(since) => self.relies_since = self.relies_since.or(Some(since)),
+            Reliance::Broken => self.fail(),
+        }
+    }
+
+    /// Notes that its guest has booted, or has arrived with its memory, in the write session from `since`.
+    pub fn begin(&mut self, since: Epoch) {
+        (self.has_begun, self.is_served) = (true, true);
+        self.relies_since.get_or_insert(since);
+        if !matches!(self.last_stop, Some(LastStop::Passed(_))) {
+            self.last_stop = Some(LastStop::Left);
+        }
+    }
+
+    /// Notes that its guest has stopped with its rings at `position`, and all its writes durable.
+    pub fn stop(&mut self, position: u64) {
+        (self.last_stop, self.relies_since) = (Some(LastStop::At(position)), None);
+    }
+
+    /// Notes that its guest is getting the first answer since its rings were started at `position`.
+    pub fn pass(&mut self, position: u64) {
+        self.last_stop = Some(LastStop::Passed(position));
+    }
+
+    /// Notes that its guest is no longer being served, as after a reset of its device.
+    pub fn halt(&mut self) {
+        self.is_served = false;
+    }
+
+    /// Notes that its guest gets errors, for whatever reason.
+    pub fn fail(&mut self) {
+        (self.has_failed, self.is_served) = (true, false);
+    }
+
+    /// Notes that its guest knows nothing of the disk, because it is booting or has been given a new device.
+    pub fn start_afresh(&mut self) {
+        (self.relies_since, self.has_failed, self.has_booted) = (None, false, true);
     }
 
     /// Notes that its attachment has ended.
@@ -164,6 +228,22 @@ impl Guests {
         (self.0.iter()).position(|it| (it.disk, it.run, it.process) == (record.id, run, process))
     }
 
+    /// The guest that `process` has in `run`.
+    pub fn get(&self, record: &DiskRecord, run: RunId, process: Process) -> Option<&Guest> {
+        Some(&self.0[self.place(record, run, process)?])
+    }
+
+    /// The same, in order to note what it has done.
+    pub fn get_mut(
+        &mut self,
+        record: &DiskRecord,
+        run: RunId,
+        process: Process,
+    ) -> Option<&mut Guest> {
+        self.place(record, run, process)
+            .map(|place| &mut self.0[place])
+    }
+
     /// Decides what becomes of a `process` that has come to `host` in this `way`. `has_exited` says whether another
     /// local process has gone for good.
     pub fn entry(
@@ -184,7 +264,7 @@ impl Guests {
             _ => None,
         };
         let list = &record.attachments;
-        let remote = |run| Some(&self.0[self.place(record, run, Process::Remote)?]);
+        let remote = |run| self.get(record, run, Process::Remote);
         let has_ended = |run, other| match other {
             Process::Remote => remote(run).is_some_and(Guest::has_left),
             Process::Local { .. } => has_exited(other),
@@ -257,98 +337,11 @@ impl Guests {
         };
     }
 
-    /// Notes that a guest in `process` has booted, or has arrived with its memory, in the write session from `since`.
-    pub fn begin(&mut self, record: &DiskRecord, run: RunId, process: Process, since: Epoch) {
-        if let Some(place) = self.place(record, run, process) {
-            let guest = &mut self.0[place];
-            (guest.has_begun, guest.is_served) = (true, true);
-            guest.relies_since.get_or_insert(since);
-            guest.past_stops.splice(..0, guest.stopped_at.take());
-            guest.past_stops.truncate(STOPS_MAX);
-        }
-    }
-
-    /// Notes that the guest in `process` has stopped with its rings at `position`, and all its writes durable.
-    pub fn stop(&mut self, record: &DiskRecord, run: RunId, process: Process, position: u64) {
-        if let Some(place) = self.place(record, run, process) {
-            let guest = &mut self.0[place];
-            guest
-                .past_stops
-                .retain(|it| ![position, passed(position)].contains(it));
-            (guest.stopped_at, guest.relies_since) = (Some(position), None);
-        }
-    }
-
-    /// Notes that the rings of the guest in `process` were started at `position`, and that a request is being answered.
-    /// Its memory may have been copied there unseen: while no agent ran, or before an arrival was resumed.
-    pub fn pass(&mut self, record: &DiskRecord, run: RunId, process: Process, position: u64) {
-        if let Some(place) = self.place(record, run, process) {
-            let stops = &mut self.0[place].past_stops;
-            stops.retain(|it| ![position, passed(position)].contains(it));
-            stops.insert(0, passed(position));
-            stops.truncate(STOPS_MAX);
-        }
-    }
-
-    /// The positions after which the guest of `run` has run on.
-    pub fn outdated_stops(&self, record: &DiskRecord, run: RunId) -> Vec<u64> {
-        let own = (self.0.iter()).filter(|it| it.disk == record.id && it.run == run);
-        own.flat_map(|it| &it.past_stops).copied().collect()
-    }
-
-    /// The start of the oldest write session on which a guest in `process` may rely. That outlasts a reset of its
-    /// device, since a guest that sleeps resets it too.
-    pub fn relies_since(&self, record: &DiskRecord, run: RunId, process: Process) -> Option<Epoch> {
-        self.0[self.place(record, run, process)?].relies_since
-    }
-
-    /// Replaces what [`Guests::relies_since`] returns.
-    pub fn rely(
-        &mut self,
-        record: &DiskRecord,
-        run: RunId,
-        process: Process,
-        since: Option<Epoch>,
-    ) {
-        if let Some(place) = self.place(record, run, process) {
-            self.0[place].relies_since = since;
-        }
-    }
-
-    /// Notes that the guest in `process` is no longer being served, as after a reset of its device.
-    pub fn halt(&mut self, record: &DiskRecord, run: RunId, process: Process) {
-        if let Some(place) = self.place(record, run, process) {
-            self.0[place].is_served = false;
-        }
-    }
-
-    /// Notes that the guest in `process` is booting, and so relies on nothing from before on any of its disks. One
-    /// that is being served has begun in this boot. `shows_boots` says whether this disk will show the next boot too.
-    pub fn boot(&mut self, record: &DiskRecord, run: RunId, process: Process, shows_boots: bool) {
-        if let Some(place) = self.place(record, run, process) {
-            (self.0[place].shows_boots, self.0[place].is_served) = (shows_boots, false);
-        }
-        for guest in (self.0.iter_mut()).filter(|it| it.process == process && !it.is_served) {
-            guest.relies_since = None;
-        }
-    }
-
-    /// Notes that `process` is making a new device for the disk, which has no past and which no firmware has opened.
-    pub fn plug(&mut self, record: &DiskRecord, run: RunId, process: Process) {
-        if let Some(place) = self.place(record, run, process) {
-            (self.0[place].relies_since, self.0[place].shows_boots) = (None, false);
-        }
-    }
-
-    /// Whether [`Guests::boot`] will be called when the guest in `process` reboots. Any other reset is then no boot.
-    pub fn shows_boots(&self, process: Process) -> bool {
-        let is_plugged = |it: &&Guest| it.is_seen && !it.is_fenced && !it.has_left();
-        (self.0.iter().filter(is_plugged)).any(|it| it.process == process && it.shows_boots)
-    }
-
-    /// Whether [`Guests::begin`] has been called for this run.
-    pub fn has_begun(&self, record: &DiskRecord, run: RunId, process: Process) -> bool {
-        (self.place(record, run, process)).is_some_and(|place| self.0[place].has_begun)
+    /// Notes that firmware runs in `process`, whose guest thus relies on nothing from before on any of its disks. A disk
+    /// that is being served has been opened in this boot.
+    pub fn boot(&mut self, process: Process) {
+        let halted = (self.0.iter_mut()).filter(|it| it.process == process && !it.is_served);
+        halted.for_each(Guest::start_afresh);
     }
 
     /// Notes that a connection has said goodbye.
@@ -406,9 +399,9 @@ impl Guests {
                 has_begun: false,
                 unwritten_since: None,
                 left_as_after: None,
-                stopped_at: None,
-                past_stops: Vec::new(),
-                shows_boots: false,
+                last_stop: None,
+                has_failed: false,
+                has_booted: false,
                 is_served: false,
             });
             self.0.len() - 1

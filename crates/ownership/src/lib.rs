@@ -37,6 +37,7 @@ mod guests;
 mod ids;
 mod io_limits;
 mod machine;
+mod memory;
 mod name_reuse;
 mod newcomers;
 mod provisioning;
@@ -58,7 +59,7 @@ pub use common_point::{Cut, PINS_MAX, PinTable, UNIT_DISKS_MAX};
 pub use connection_order::{ConnectionNumber, ConnectionOrder};
 pub use gaps::Gaps;
 pub use guest_fence::{Access, Admission, GuestFence, Requester};
-pub use guests::{Goodbye, Guest, Guests, Way, passed};
+pub use guests::{Goodbye, Guest, Guests, Way};
 pub use ids::{
     BackupId, BackupName, BadName, CopyId, CutId, DiskId, DiskName, DriveId, Epoch, HostName,
     MoveId, Position, Sequence,
@@ -70,6 +71,7 @@ pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation
 pub use machine::ownership::{Action, DurableEpochs, Event, OwnershipMachine, Validity};
 pub use machine::timing::{Doubling, Timing};
 pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
+pub use memory::{InvalidResumeName, LastStop, Reliance, ResumeName};
 pub use name_reuse::{name_freed_at, with_name_freed_at};
 pub use newcomers::{Newcomers, Stamp, Stamps};
 pub use provisioning::Provisioning;

@@ -2,7 +2,7 @@
 //!
 //! What has a cache, and must therefore be kept apart from other writers, is a hypervisor's process.
 //! So an attachment serves one process at a time, and counts the processes that it has served. Saved
-//! memory names the run that it was saved from, and is valid only while that run is the disk's latest.
+//! memory [names](crate::ResumeName) the run that it was saved from, and is valid only while that run is the disk's latest.
 
 use std::fmt;
 use std::str::FromStr;

@@ -2,7 +2,8 @@
 
 use tidewater_ownership::{
     AttachMode, AttachmentNumber, Change, CopyId, CopyLocation, DiskId, DiskRecord, Entry, Epoch,
-    Goodbye, Guest, Guests, HostName, Origin, Process, Refusal, RunId, Way, passed,
+    Goodbye, Guest, Guests, HostName, LastStop, Origin, Process, Refusal, Reliance, ResumeName,
+    RunId, Way,
 };
 
 const FENCED: Result<RunId, Refusal> = Err(Refusal::Fenced(AttachmentNumber(1)));
@@ -74,6 +75,10 @@ impl Host {
         };
         self.guests.connect(&self.record, run, process);
         Ok(run)
+    }
+
+    fn guest(&mut self, run: RunId) -> &mut Guest {
+        self.guests.get_mut(&self.record, run, QEMU).unwrap()
     }
 
     /// Connects, and says goodbye.
@@ -207,64 +212,101 @@ fn a_client_on_tcp_begins_a_new_run_only_after_a_goodbye() {
 fn a_hypervisor_whose_guest_has_begun_is_known_for_that_when_it_connects_again() {
     let mut host = Host::new(1);
     let run = host.connect(QEMU).unwrap();
-    assert!(!host.guests.has_begun(&host.record, run, QEMU));
-    host.guests.begin(&host.record, run, QEMU, Epoch(1));
+    assert!(!host.guest(run).has_begun());
+    host.guest(run).begin(Epoch(1));
     host.guests.learn(&host.record, &ash());
     host.connect(QEMU).unwrap();
-    assert!(host.guests.has_begun(&host.record, run, QEMU));
+    assert!(host.guest(run).has_begun());
 }
 
 #[test]
-fn a_stop_is_outdated_once_its_guest_has_run_on_unless_that_ends_at_the_same_place() {
-    let mut host = Host::new(1);
-    let run = host.connect(QEMU).unwrap();
-    for position in [1, 2, 2] {
-        host.guests.begin(&host.record, run, QEMU, Epoch(1));
-        host.guests.stop(&host.record, run, QEMU, position);
+fn only_memory_from_a_guests_last_stop_is_allowed() {
+    // Each row lists the memory that is allowed, by its position and by whether an agent has marked it as stopped.
+    for (steps, allowed) in [
+        ("stop 1", &[(1, false), (1, true)][..]),
+        ("stop 1, begin, pass 1, stop 2", &[(2, false), (2, true)]),
+        ("stop 1, begin", &[(1, false), (2, false)]),
+        ("stop 1, begin, pass 1, begin", &[(2, false)]),
+    ] {
+        let mut host = Host::new(1);
+        let run = host.connect(QEMU).unwrap();
+        for step in steps.split(", ") {
+            match step.split_once(' ') {
+                Some(("stop", position)) => host.guest(run).stop(position.parse().unwrap()),
+                Some((_, position)) => host.guest(run).pass(position.parse().unwrap()),
+                None => host.guest(run).begin(Epoch(1)),
+            }
+            host.restart_agent();
+        }
+        let last_stop = host.guest(run).last_stop().unwrap();
+        for memory in [(1, false), (1, true), (2, false), (2, true)] {
+            let is_allowed = last_stop.allows(memory.0, memory.1);
+            assert_eq!(is_allowed, allowed.contains(&memory), "{steps}: {memory:?}");
+        }
     }
-    assert!(host.record.outdated_stops_of_holder().is_empty());
-    let outdated_stops = host.guests.outdated_stops(&host.record, run);
-    host.apply(&Change::EndRunAfterStops {
+}
+
+fn end_at(run: RunId, position: u64) -> Change {
+    Change::EndRunAt {
         host: ash(),
         run,
-        outdated_stops,
-    });
-    assert_eq!(host.record.outdated_stops_of_holder(), [1]);
-}
-
-#[test]
-fn a_start_is_outdated_by_an_answer_unless_the_guest_stops_there_again() {
-    let mut host = Host::new(1);
-    let run = host.connect(QEMU).unwrap();
-    for position in [1, 2] {
-        host.guests.pass(&host.record, run, QEMU, position);
+        last_stop: LastStop::At(position),
     }
-    host.guests.stop(&host.record, run, QEMU, 2);
-    assert_eq!(host.guests.outdated_stops(&host.record, run), [passed(1)]);
 }
 
 #[test]
-fn outdated_stops_outlast_a_look_but_not_an_operators_word() {
+fn the_last_stop_outlasts_a_look_and_a_restore_but_not_an_operators_word() {
     let mut host = Host::new(1);
     let run = host.connect(QEMU).unwrap();
-    let end = Change::EndRunAfterStops {
-        host: ash(),
-        run,
-        outdated_stops: vec![1],
-    };
-    host.apply(&end);
+    host.apply(&end_at(run, 1));
     let look = host.visit(Process::Remote);
-    host.apply(&Change::EndRun {
-        host: ash(),
-        run: look,
-    });
-    let saved = host.record.run_name(look);
-    host.apply(&Change::Resume("birch".parse().unwrap(), saved));
-    assert!(host.record.outdated_stops_of_holder().is_empty());
+    host.apply(&Change::Resume(
+        "birch".parse().unwrap(),
+        host.record.run_name(look),
+    ));
     host.apply(&Change::TrustEarlierRun);
-    assert_eq!(host.record.outdated_stops_of_holder(), [1]);
+    host.apply(&Change::HandOver {
+        from: Some(look),
+        to: AttachmentNumber(2),
+    });
+    assert_eq!(host.record.last_stop, Some((run, LastStop::At(1))));
     host.apply(&Change::TrustMemory);
-    assert!(host.record.outdated_stops_of_holder().is_empty());
+    assert_eq!(host.record.last_stop, None);
+}
+
+#[test]
+fn a_migrations_source_leaves_no_last_stop() {
+    let mut host = Host::new(1);
+    let run = host.connect(QEMU).unwrap();
+    host.apply(&Change::Attach(
+        "birch".parse().unwrap(),
+        AttachMode::Successor,
+    ));
+    host.apply(&end_at(run, 1));
+    assert_eq!(host.record.attachments.holder().unwrap().process(), None);
+    assert_eq!(host.record.last_stop, None);
+}
+
+#[test]
+fn a_runs_own_name_is_not_the_one_that_restores_it() {
+    let mut host = Host::new(1);
+    let run = host.connect(QEMU).unwrap();
+    let (own, ended) = (host.record.run_name(run), host.record.resume_name(run));
+    assert_eq!(ended.to_string().parse(), Ok(ended));
+    let early: ResumeName = own.to_string().parse().unwrap();
+    assert_eq!((early.run, ended.run), (own, own));
+    assert_ne!(early, ended);
+    assert!(format!("{ended}-1").parse::<ResumeName>().is_err());
+}
+
+#[test]
+fn a_run_on_tcp_has_ended_only_after_a_goodbye() {
+    let mut host = Host::new(1);
+    let run = host.connect(Process::Remote).unwrap();
+    host.restart_agent();
+    assert_eq!(host.guests.all()[0].ended_runs(), None);
+    assert_eq!(host.visit(Process::Remote), run);
+    assert_eq!(host.guests.all()[0].ended_runs(), Some((run, run)));
 }
 
 #[test]
@@ -273,18 +315,63 @@ fn a_boot_on_one_disk_ends_the_reliance_on_another_unless_that_has_begun_anew() 
     data.name = "data".parse().unwrap();
     let run = host.connect(QEMU).unwrap();
     host.guests.connect(&data, run, QEMU);
-    host.guests.begin(&data, run, QEMU, Epoch(1));
-    host.guests.halt(&data, run, QEMU);
-    host.guests.boot(&host.record, run, QEMU, false);
-    assert_eq!(host.guests.relies_since(&data, run, QEMU), None);
-    assert!(!host.guests.shows_boots(QEMU));
+    host.guest(run).begin(Epoch(1));
+    host.guest(run).fail();
+    host.restart_agent();
+    assert_eq!(host.guest(run).reliance(), Some(Reliance::Broken));
+    host.guests.boot(QEMU);
+    assert_eq!(host.guest(run).reliance(), None);
 
-    host.guests.begin(&data, run, QEMU, Epoch(2));
-    host.guests.boot(&host.record, run, QEMU, true);
-    assert_eq!(host.guests.relies_since(&data, run, QEMU), Some(Epoch(2)));
-    assert!(host.guests.shows_boots(QEMU));
-    host.guests.close(&host.record, run, QEMU, Goodbye::Last);
-    assert!(!host.guests.shows_boots(QEMU), "the disk is unplugged");
+    host.guest(run).begin(Epoch(2));
+    host.guests.boot(QEMU);
+    assert_eq!(host.guest(run).reliance(), Some(Reliance::Since(Epoch(2))));
+}
+
+#[test]
+fn a_guest_that_migrates_asleep_takes_its_reliance_along() {
+    // The guest has begun in the first session, and writes were lost in epoch 5.
+    for (steps, is_served) in [
+        ("", false),
+        ("fail", false),
+        ("stop", true),
+        ("fail, boot", true),
+        ("stop, silence", false),
+        ("stop, fail", false),
+        ("fail, boot there", true),
+    ] {
+        let (mut source, mut destination) = (Host::new(1), Host::new(1));
+        let run = source.connect(QEMU).unwrap();
+        destination.connect(QEMU).unwrap();
+        source.guest(run).begin(Epoch::UNINITIALIZED);
+        source.guest(run).halt();
+        source.record.no_loss_since = Epoch(5);
+        for step in steps.split(", ") {
+            match step {
+                "fail" => source.guest(run).fail(),
+                "stop" => source.guest(run).stop(1),
+                "boot" => source.guests.boot(QEMU),
+                "boot there" => destination.guests.boot(QEMU),
+                _ => {}
+            }
+        }
+        if !steps.ends_with("silence") {
+            let record = source.record.clone();
+            let reliance = source.guest(run).reliance_to_hand_over(&record).unwrap();
+            source.apply(&Change::NoteReliance {
+                host: ash(),
+                run,
+                reliance,
+            });
+        }
+
+        destination.guest(run).inherit(source.record.reliance);
+        let reliance = destination.guest(run).reliance();
+        assert_eq!(
+            reliance.is_none_or(|it| it.allows(Epoch(5))),
+            is_served,
+            "{steps}"
+        );
+    }
 }
 
 #[test]

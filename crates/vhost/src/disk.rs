@@ -20,6 +20,24 @@ pub enum GuestState {
     Failing,
 }
 
+/// What the rings show of memory that has come from another hypervisor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    /// One number for how far each ring has got.
+    pub position: u64,
+    /// Whether a server has seen the guest stop there, with all its writes durable.
+    pub has_stopped: bool,
+}
+
+/// The memory that may go on using the disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ExpectedMemory {
+    /// Every id under which it may have run last. Memory with another is outdated, or its guest has lost the disk.
+    pub ids: Vec<WriteSessionId>,
+    /// Whether any id will do, if the guest has stopped with all its writes durable.
+    pub is_trusted: bool,
+}
+
 /// The disk that one hypervisor's connection is served from.
 ///
 /// When a newly booted guest makes its first request, or a migrated guest's rings start, the server asks for the current
@@ -75,8 +93,8 @@ pub trait Disk: Send + Sync + 'static {
         false
     }
 
-    /// Whether a guest that is bound to `write_session` relies on no earlier one. `is_boot` says that it has ceased to.
-    fn may_begin(&self, _write_session: WriteSessionId, _is_boot: bool) -> bool {
+    /// Whether the guest relies on no write session before this one. If it does, it gets only errors.
+    fn may_begin(&self, _write_session: WriteSessionId) -> bool {
         true
     }
 
@@ -86,37 +104,15 @@ pub trait Disk: Send + Sync + 'static {
     /// Tells the disk that the guest is getting its first answer since its rings were started at `position`.
     fn note_passing(&self, _position: u64) {}
 
-    /// Whether the expected guest is known to have run on from `position`. Its memory says whether it `has_stopped` there.
-    fn has_run_on_from(&self, _position: u64, _has_stopped: bool) -> bool {
-        false
-    }
-
-    /// Tells the disk that the guest has had an error for the loss of its writes.
-    fn note_no_reliance(&self) {}
-
-    /// Tells the disk that another driver has taken the device, which shows that the guest is booting. If a kernel has
-    /// followed firmware, this device `shows_boots`.
-    fn note_boot(&self, _shows_boots: bool) {
-        self.note_no_reliance();
-    }
-
-    /// Whether this or another device of the guest will show its next boot. Nothing else then ends its reliance on lost writes.
-    fn shows_boots(&self) -> bool {
-        false
-    }
+    /// Tells the disk that firmware has taken the device. Only that, or a new device, ends a guest's reliance on lost writes.
+    fn note_boot(&self) {}
 
     /// Whether the hypervisor was expected to bring a guest's memory along. If not, such a guest's cache may be
     /// out of date, and it gets nothing but errors until it reboots.
     fn expects_arrival(&self) -> bool;
 
-    /// Whether the memory that is expected may be that of any guest which has stopped with all its writes durable.
-    fn trusts_arrival(&self) -> bool {
-        false
-    }
-
-    /// Returns every id that the expected guest may have had for this write session, here or on its earlier hosts.
-    /// Memory that has run under another belongs to a guest that has lost the disk.
-    fn ids_since_boot(&self, write_session: WriteSessionId) -> Vec<WriteSessionId>;
+    /// Returns whose memory may go on in this write session, if its rings stand as in `arrival`.
+    fn expected_memory(&self, write_session: WriteSessionId, arrival: Arrival) -> ExpectedMemory;
 
     /// Opens the disk for a guest that relies on `write_session`.
     ///

@@ -38,6 +38,7 @@ mod block;
 mod disk;
 mod error;
 mod faults;
+mod firmware;
 mod growth;
 mod inflight;
 mod load;
@@ -50,7 +51,6 @@ mod requests;
 mod ring;
 mod session;
 mod setup;
-mod unflushed;
 
-pub use disk::{Disk, GuestState, WriteSessionId};
+pub use disk::{Arrival, Disk, ExpectedMemory, GuestState, WriteSessionId};
 pub use session::serve;

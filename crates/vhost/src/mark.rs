@@ -1,6 +1,6 @@
 //! What a guest relies on, in a form that goes along with its memory to another host.
 
-use crate::disk::WriteSessionId;
+use crate::disk::{ExpectedMemory, WriteSessionId};
 use crate::inflight::SessionState;
 
 /// The upper byte of every encoded mark. No completion is that long.
@@ -78,19 +78,15 @@ impl Mark {
     }
 }
 
-/// Whether a guest may continue, given what each of its used rings arrived with, and the ids under which it is
-/// `expected` to have run. A full ring that version 10 has left unmarked needs another ring to name the session.
-pub(crate) fn may_continue(
-    marks: &[Option<Mark>],
-    expected: &[WriteSessionId],
-    is_trusted: bool,
-) -> bool {
+/// Whether a guest may continue, given what each of its used rings arrived with, and the memory that is
+/// `expected`. A full ring that version 10 has left unmarked needs another ring to name the session.
+pub(crate) fn may_continue(marks: &[Option<Mark>], expected: &ExpectedMemory) -> bool {
     let running = |id: &WriteSessionId| Mark::of(SessionState::Bound(*id));
     let is_valid = |mark: &Option<Mark>| {
-        expected.iter().any(|id| match mark {
+        expected.ids.iter().any(|id| match mark {
             None => marks.contains(&Some(running(id))),
             Some(Mark::Brief(flags)) => *flags == running(id).brief(),
-            Some(Mark::Stopped(_)) if is_trusted => true,
+            Some(Mark::Stopped(_)) if expected.is_trusted => true,
             Some(mark) => [running(id), Mark::stopped(*id), Mark::OLD_STOPPED].contains(mark),
         })
     };

@@ -21,7 +21,6 @@ use crate::inflight::SessionState;
 use crate::load::Load;
 use crate::ring::Buffers;
 use crate::setup::Setup;
-use crate::unflushed::{Effect, Unflushed};
 
 /// No request is taken while this many are running. With [`HELD_BYTES_MAX`], this bounds the memory
 /// that a guest can make the server use. Both values are judgements, and were not measured.
@@ -51,11 +50,6 @@ pub(crate) struct Requests<D: Disk> {
     last_ring: usize,
     polling: Polling,
     pub load: Load,
-    /// Whether the guest has been bound to a write session, and has made no request of the disk since.
-    pub is_beginning: bool,
-    /// Whether the guest is known to rely on no write session but the one that it is bound to.
-    is_cleared: bool,
-    unflushed: Arc<Unflushed>,
     /// How many threads share the limits on running requests.
     threads: usize,
 }
@@ -84,7 +78,6 @@ pub(crate) struct Job {
     ring: usize,
     head: u16,
     writable: Buffers,
-    effect: Effect,
     /// The memory that the request uses for its data and its list of buffers.
     held_bytes: usize,
 }
@@ -103,43 +96,7 @@ impl<D: Disk> Requests<D> {
             last_ring: 0,
             polling: Polling::default(),
             load: Load::new(Instant::now()),
-            is_beginning: false,
-            is_cleared: false,
-            unflushed: Arc::default(),
             threads: 1,
-        }
-    }
-
-    /// Notes that the guest is being bound to a write session.
-    pub(crate) fn begin(&mut self) {
-        (self.is_beginning, self.is_cleared) = (true, false);
-        if !self.disk.has_reliance() {
-            self.unflushed.clear();
-        }
-    }
-
-    /// Gives the guest errors from `request` on, if that could hide a loss from before its device was reset.
-    ///
-    /// Unless its firmware shows each boot, that must be guessed. Every boot begins by reading the first sector, but a
-    /// guest that wakes may do so too. So if writes were unflushed, such a guest may only read.
-    pub(crate) fn check_reliance(&mut self, setup: &Setup, request: &Request) {
-        if self.is_cleared {
-            return;
-        }
-        let SessionState::Bound(id) = setup.session_state() else {
-            return;
-        };
-        let may_be_boot = match request {
-            Request::Read { offset, .. } if self.is_beginning => {
-                *offset == 0 && !self.disk.shows_boots()
-            }
-            Request::Read { .. } => return,
-            _ => false,
-        };
-        self.is_cleared = (self.disk).may_begin(id, may_be_boot && self.unflushed.is_empty());
-        if !self.is_cleared && !may_be_boot {
-            let why = "it has reset its device with no sign of a boot, and may rely on lost writes";
-            mark_writes_lost(setup, &WritesLost(why.to_owned()));
         }
     }
 
@@ -147,7 +104,6 @@ impl<D: Disk> Requests<D> {
     pub(crate) fn share(&mut self, rings: &[usize], threads: usize) -> Self {
         let mut other = Self {
             device: self.device.clone(),
-            unflushed: Arc::clone(&self.unflushed),
             threads,
             ..Self::new(&self.disk)
         };
@@ -251,17 +207,10 @@ impl<D: Disk> Requests<D> {
                 _ => 0,
             };
         self.held_bytes += held_bytes;
-        let mut effect = Effect::None;
-        if let Ok(Command::Disk(request) | Command::ZeroInPlace(request)) = &command {
-            self.check_reliance(setup, request);
-            self.is_beginning = false;
-            effect = self.unflushed.effect_of(request);
-        }
         let job = Job {
             ring,
             head,
             writable: chain.writable,
-            effect,
             held_bytes,
         };
         let outcome = match (command, self.device(setup.session_state())) {
@@ -310,16 +259,7 @@ impl<D: Disk> Requests<D> {
             .chain(others)
             .take(COMPLETIONS_PER_INTERRUPT_MAX)
         {
-            let outcome = outcome.unwrap_or_else(|lost| {
-                // Without this, a boot that no firmware shows could never use the disk.
-                if !self.disk.shows_boots() {
-                    self.disk.note_no_reliance();
-                }
-                mark_writes_lost(setup, &lost)
-            });
-            if matches!(outcome, Outcome::Done(_)) {
-                self.unflushed.apply(job.effect);
-            }
+            let outcome = outcome.unwrap_or_else(|lost| mark_writes_lost(setup, &lost));
             self.held_bytes -= job.held_bytes;
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
             let mark = setup.mark();

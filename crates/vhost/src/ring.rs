@@ -175,6 +175,11 @@ impl Ring {
         self.outstanding.answered()
     }
 
+    /// Forgets how far a ring that has stopped had got. Its memory says that when it is started again.
+    pub(crate) fn forget_requests(&mut self) {
+        self.outstanding = Outstanding::default();
+    }
+
     /// The number of requests that have been completed, modulo 65,536.
     pub(crate) fn answered(&self) -> u16 {
         self.outstanding.answered()

@@ -16,10 +16,10 @@ use tidewater_device::{BlockDevice, Request};
 use tokio::time::{sleep, sleep_until};
 use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
-use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 
 use crate::block::Outcome;
 use crate::disk::{Disk, GuestState, WriteSessionId};
+use crate::firmware::is_firmware;
 use crate::growth::SizeNotifier;
 use crate::inflight::SessionState;
 use crate::loans::Loans;
@@ -46,7 +46,7 @@ pub async fn serve(socket: UnixStream, disk: &Arc<impl Disk>) -> io::Result<()> 
         guest_state: GuestState::Stopped,
         size_notifier: SizeNotifier::default(),
         is_making_device: true,
-        driver_features: None,
+        has_started: false,
     };
     let ended = session.run(socket, Arc::clone(&setup)).await;
     session.recall_rings();
@@ -74,8 +74,8 @@ struct Session<'a, D: Disk> {
     size_notifier: SizeNotifier,
     /// Whether no ring has started since the hypervisor took the connection, so that it has been told of no change.
     is_making_device: bool,
-    /// The features of the driver that has last started a ring.
-    driver_features: Option<u64>,
+    /// Whether any ring has started on this connection.
+    has_started: bool,
 }
 
 impl<'a, D: Disk> Session<'a, D> {
@@ -148,7 +148,7 @@ impl<'a, D: Disk> Session<'a, D> {
                             }
                         }
                         Some(FrontendReq::SET_OWNER) => self.is_making_device = true,
-                        Some(FrontendReq::SET_VRING_KICK) => { self.is_making_device = false; self.note_driver(); }
+                        Some(FrontendReq::SET_VRING_KICK) => self.note_start(),
                         Some(FrontendReq::SET_BACKEND_REQ_FD) => {
                             self.size_notifier.set_channel(peek_descriptor(watched.get_ref())?);
                         }
@@ -187,7 +187,7 @@ impl<'a, D: Disk> Session<'a, D> {
 
     /// Chooses the size for a read of the configuration.
     fn prepare_configuration(&mut self) {
-        let is_early = self.driver_features.is_none() && self.size_notifier.can_notify();
+        let is_early = !self.has_started && self.size_notifier.can_notify();
         let old_size_bytes = self.disk.arriving_size_bytes().filter(|_| is_early);
         self.setup().old_size_bytes = old_size_bytes;
         if old_size_bytes.is_none() {
@@ -217,35 +217,33 @@ impl<'a, D: Disk> Session<'a, D> {
     /// Binds the guest to a write session, unless it has brought memory that must not use the disk.
     fn bind(&mut self, write_session: WriteSessionId) {
         let setup = &mut *self.setup();
-        let is_refused = setup.has_arrived() && !self.disk.expects_arrival();
-        if let (true, Some(inflight)) = (is_refused, &setup.inflight) {
-            inflight.mark_writes_lost(
+        let refusal = if setup.has_arrived() && !self.disk.expects_arrival() {
+            Some(
                 "its memory was saved or migrated, but the disk was attached for a boot. See \
                  --successor and --resume in `tidewater disk attach --help`",
-            );
+            )
+        } else if !self.disk.may_begin(write_session) {
+            Some(
+                "it has reset its device, but no firmware has run, so it may still rely on lost writes",
+            )
+        } else {
+            None
+        };
+        if let (Some(why), Some(inflight)) = (refusal, &setup.inflight) {
+            inflight.mark_writes_lost(why);
         }
         setup.check_inherited(SessionState::Bound(write_session), self.disk);
         if let Some(inflight) = &setup.inflight {
             inflight.bind(write_session);
         }
-        self.requests.begin();
     }
 
-    /// Call this as a ring starts. A guest that wakes has the driver with which it fell asleep, and that accepts the
-    /// same features. So other features show a boot, in which firmware and kernel take turns.
-    fn note_driver(&mut self) {
-        let features = self.setup().driver_features();
-        let before = self.driver_features.replace(features);
-        if self.setup().session_state() != SessionState::New {
-            return;
-        }
-        // Kernels accept indirect descriptors, and SeaBIOS and OVMF do not.
-        let is_kernel = |features| features & 1 << VIRTIO_RING_F_INDIRECT_DESC != 0;
-        match before.filter(|it| *it != features) {
-            Some(before) => (self.disk).note_boot(is_kernel(features) && !is_kernel(before)),
-            // The kernel that this firmware follows may have been seen only by an earlier server.
-            None if !is_kernel(features) && self.disk.shows_boots() => self.disk.note_boot(false),
-            None => {}
+    /// Call this as a ring starts.
+    fn note_start(&mut self) {
+        (self.is_making_device, self.has_started) = (false, true);
+        let setup = self.setup();
+        if setup.session_state() == SessionState::New && is_firmware(setup.features) {
+            self.disk.note_boot();
         }
     }
 
@@ -324,7 +322,6 @@ impl<'a, D: Disk> Session<'a, D> {
                 None => break,
             }
         }
-        (self.requests).check_reliance(&lock(self.setup), &Request::Flush);
         let session_state = self.setup().session_state();
         let Some(device) = self.requests.device(session_state) else {
             return Some(session_state == SessionState::New);

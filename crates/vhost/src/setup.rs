@@ -17,7 +17,7 @@ use virtio_bindings::virtio_config::{VIRTIO_F_RING_PACKED, VIRTIO_F_VERSION_1};
 use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC};
 
 use crate::block;
-use crate::disk::{Disk, GuestState};
+use crate::disk::{Arrival, Disk, GuestState};
 use crate::error::HypervisorError;
 use crate::inflight::{InflightRegion, REGION_BYTES, SessionState};
 use crate::mark::{Mark, may_continue};
@@ -87,11 +87,6 @@ impl Setup {
             .map_or(SessionState::New, InflightRegion::session_state)
     }
 
-    /// The features that the guest's driver has accepted, without the one that its hypervisor adds in a migration.
-    pub(crate) fn driver_features(&self) -> u64 {
-        self.features & !VhostUserVirtioFeatures::LOG_ALL.bits()
-    }
-
     pub(crate) fn guest_state(&self) -> GuestState {
         match self.session_state() {
             SessionState::WritesLost => GuestState::Failing,
@@ -153,16 +148,17 @@ impl Setup {
         if let Some(inflight) = &self.inflight
             && !marks.is_empty()
             && let SessionState::Bound(id) = session_state
-            && !may_continue(&marks, &disk.ids_since_boot(id), disk.trusts_arrival())
         {
-            inflight.mark_writes_lost(
-                "it has come with memory that may rely on lost writes, or that had lost the disk",
-            );
-        } else if let Some(inflight) = &self.inflight
-            && let Some(mark) = marks.first()
-            && disk.has_run_on_from(self.position(), matches!(mark, Some(Mark::Stopped(_))))
-        {
-            inflight.mark_writes_lost("its memory is a copy from a guest that ran on afterwards");
+            let arrival = Arrival {
+                position: self.position(),
+                has_stopped: marks.iter().all(|it| matches!(it, Some(Mark::Stopped(_)))),
+            };
+            if !may_continue(&marks, &disk.expected_memory(id, arrival)) {
+                inflight.mark_writes_lost(
+                    "it has come with memory that may rely on lost writes, that had lost the disk, or that is a \
+                     copy from a guest which ran on afterwards",
+                );
+            }
         }
     }
 
@@ -390,6 +386,10 @@ impl VhostUserBackendReqHandlerMut for Setup {
             self.inflight = Some(inflight.map_err(failed)?);
         }
         self.is_at_start = true;
+        // A driver may use fewer rings than the one before it. The position must be the one that another host would find.
+        if !self.rings.iter().any(Ring::is_started) {
+            self.rings.iter_mut().for_each(Ring::forget_requests);
+        }
         let ring = &mut self.rings[usize::from(index)];
         if ring.size == 0 {
             return Err(HypervisorError::RingWithoutSize { ring: index }.into());

@@ -25,6 +25,7 @@ from .notes import Note, Notes
 
 LOG = log.getLogger(__name__)
 WATCH_SECONDS = 1
+ENDING_POLL_SECONDS = 0.1
 
 
 class Handovers:
@@ -155,6 +156,18 @@ class Handovers:
     def _resume(self, name: str, run: str | None, patience: float) -> dict[str, Any]:
         if run is None:
             raise TidewaterError(f"nothing shows that the saved memory matches the volume {name}. Reboot the server")
-        query = {"mode": "successor", "resume": run}
+        query = {"mode": "successor", "resume": self._ended_name(name, run, patience)}
         successor = self._client.call("PUT", f"disks/{name}/attachments/{self._host}", query=query, patience=patience)
         return {"disk": name, "from": run, "to": successor["attachment"]}
+
+    def _ended_name(self, name: str, run: str, patience: float) -> str:
+        """The name that `run` has once it has ended. libvirt has ended QEMU with its save, so that memory is its last.
+
+        Any other name is refused, with the reason.
+        """
+        end = time.monotonic() + PATIENCE_SECONDS
+        while True:
+            holder = self._client.call("GET", f"disks/{name}", patience=patience).get("holder") or {}
+            if holder.get("run") != run or holder.get("process") is None or time.monotonic() > end:
+                return str(holder.get("ended_run", run)) if holder.get("run") == run else run
+            time.sleep(ENDING_POLL_SECONDS)

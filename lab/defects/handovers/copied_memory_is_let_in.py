@@ -17,7 +17,7 @@ from hypervisors import (
     hand_over,
     migrate,
     play,
-    receive,
+    receive_saved,
     restart,
     restore,
 )
@@ -49,7 +49,7 @@ def look() -> None:
     subprocess.run([*tool, "-c", "h.pread(512, 0); h.shutdown()"], check=True)
     await_end_of_run()
     time.sleep(2)
-    if restored := receive("db", "birch", f"--resume {memory.run}"):
+    if restored := receive_saved(memory, "birch"):
         restored.load(memory)
         hand_over(None, restored)
     expect_barred(restored, "a copy that was restored after a look")
@@ -80,7 +80,7 @@ def prompt() -> None:
     """The restore follows the hypervisor's end at once."""
     create()
     memory = copy_and_run_on(boot("ash", 1))
-    if vm := receive("db", "birch", f"--resume {memory.run}"):
+    if vm := receive_saved(memory, "birch"):
         vm.load(memory)
         hand_over(memory.run, vm)
     expect_barred(vm, "a copy that was restored at once")

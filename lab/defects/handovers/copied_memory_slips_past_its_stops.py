@@ -15,7 +15,7 @@ from hypervisors import (
     hand_over,
     migrate,
     play,
-    receive,
+    receive_saved,
     restore,
 )
 
@@ -42,7 +42,7 @@ def prompt_look() -> None:
     subprocess.run(tool, check=True, stdout=subprocess.DEVNULL)
     await_end_of_run()
     time.sleep(2)
-    if restored := receive("db", "birch", f"--resume {memory.run}"):
+    if restored := receive_saved(memory, "birch"):
         restored.load(memory)
         hand_over(None, restored)
     expect_barred(restored, "a copy that was restored after a prompt look")

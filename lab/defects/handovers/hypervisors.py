@@ -44,6 +44,8 @@ class Memory:
 
     run: str | None
     rings: Any = None
+    # The name that its run has got by ending with the save. A copy of a guest that runs on has none.
+    name: str | None = None
 
 
 class Hypervisor:
@@ -95,6 +97,7 @@ class Hypervisor:
         self.pause()
         memory = self.memory()
         self.quit()
+        memory.name = ended_run(self.disk)
         return memory
 
     def shut_down(self) -> None:
@@ -300,10 +303,25 @@ def migrate(source: Hypervisor, host: str) -> Hypervisor:
     return complete(source, expect(source, host))
 
 
+def ended_run(disk: str = "db") -> str:
+    """Waits for the name under which the memory of the holder's latest run is restored."""
+    assert until(lambda: "ended_run" in show(disk)["holder"], 10, 0.02), show(disk)
+    return show(disk)["holder"]["ended_run"]
+
+
+def receive_saved(memory: Memory, host: str) -> Hypervisor | None:
+    """Like `receive`, for a restore. A script that has kept no name tries the run's own. On vhost-user, where the agent
+    sees the memory, it then tries the name that the disk's latest run has now."""
+    vm = receive("db", host, f"--resume {memory.name or memory.run}")
+    if not vm and not memory.name and PROTOCOL == "vhost":
+        vm = receive("db", host, f"--resume {ended_run()}")
+    return vm
+
+
 def restore(memory: Memory, host: str) -> Hypervisor | None:
     """Returns the restored VM, which is paused, or None if its memory is refused."""
     await_end_of_run()
-    vm = receive("db", host, f"--resume {memory.run}")
+    vm = receive_saved(memory, host)
     if vm:
         vm.load(memory)
         hand_over(memory.run, vm)

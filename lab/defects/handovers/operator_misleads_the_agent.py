@@ -7,6 +7,7 @@ from hypervisors import (
     SOCKETS,
     boot,
     create,
+    ended_run,
     expect,
     expect_barred,
     hand_over,
@@ -53,6 +54,15 @@ def copied_memory(host: str, pauses: int = 0) -> None:
     expect_barred(restore(memory, host), "a copy of the memory of a guest that ran on")
 
 
+def later_name() -> None:
+    """Memory is saved, and the VM boots anew, writes and is saved again. The first memory is restored under the second's name."""
+    create()
+    memory = boot("ash", 1).save()
+    boot("ash", 2).save()
+    memory.run, memory.name = None, ended_run()
+    expect_barred(restore(memory, "ash"), "outdated memory under a later name")
+
+
 def shared_export() -> None:
     """A VM uses its attachment over TCP, and is booted a second time with the same export."""
     create()
@@ -67,6 +77,7 @@ play(
         "copied-memory": (partial(copied_memory, "ash"), SOCKETS),
         "copied-elsewhere": (partial(copied_memory, "birch"), SOCKETS),
         "many-pauses": (partial(copied_memory, "ash", 32), ("vhost",)),
+        "later-name": (later_name, SOCKETS),
         "shared-export": (shared_export, ("tcp",)),
     }
 )

@@ -29,6 +29,7 @@ from hypervisors import (
     migrate,
     play,
     receive,
+    receive_saved,
     restore,
     switch,
 )
@@ -215,7 +216,7 @@ def later_boot(host: str = "ash", has_failed: bool = False) -> None:
     memory = boot("ash", 1).save()
     await_end_of_run()
     if has_failed:
-        failed = receive("db", "ash", f"--resume {memory.run}")
+        failed = receive_saved(memory, "ash")
         assert failed, "sound memory is refused"
         failed.quit()
         assert until(lambda: tw("disk attach db --host ash"), 10), show()
@@ -316,6 +317,7 @@ def many_attachments() -> None:
     old = boot("ash", 1)
     memory = old.memory()
     old.quit()
+    memory.name = hypervisors.ended_run()
     tw("disk delete db --force")
     create(size="1M")
     loopback.kill("ash")

@@ -23,7 +23,7 @@ from hypervisors import (
     launch,
     migrate,
     play,
-    receive,
+    receive_saved,
     restore,
     switch,
 )
@@ -217,7 +217,7 @@ def saved_and_restored() -> None:
     for host in "ash", "birch":
         memory = vm.save()
         await_end_of_run()
-        failed = receive("db", host, f"--resume {memory.run}")
+        failed = receive_saved(memory, host)
         assert failed, "sound memory is refused"
         failed.quit()
         hypervisors.restart(host)

@@ -21,14 +21,15 @@ def monitor(name, command, **arguments):
         return next(answer['return'] for answer in map(json.loads, s.makefile()) if 'id' in answer)
 def number(): return int.from_bytes(conn('ash', 'follow/db').pread(512, 4096)[:4], 'little')
 first, name = qemu('first'), 'first'; assert until(lambda: number() > 5, 30), 'the guest does not write'
-monitor('first', 'stop'); paused, saved_run = number(), show()['holder']['run']; second = qemu('second'); time.sleep(2)
+monitor('first', 'stop'); paused = number(); second = qemu('second'); time.sleep(2)
 first.send_signal(signal.SIGSTOP); kill('ash'); start_agent('ash'); hosts_up('ash')
 if second.poll() is not None: second = qemu('second')
 if until(lambda: number() > paused + 1, 15): verdict(True, 'a second QEMU writes beside a paused one', '')
 first.send_signal(signal.SIGCONT); time.sleep(2); second.kill(); second.wait(); time.sleep(2); flushed = number()
 if 'control' not in sys.argv:
     monitor('first', 'migrate', uri=f'exec:cat > {ROOT}/memory'); assert until(lambda: monitor('first', 'query-migrate')['status'] == 'completed', 30)
-    first.kill(); first.wait(); assert until(lambda: tw(f'disk attach db --host ash --resume {saved_run}'), 10, 0.2)
+    first.kill(); first.wait(); assert until(lambda: 'ended_run' in show()['holder'], 10); saved_run = show()['holder']['ended_run']
+    assert until(lambda: tw(f'disk attach db --host ash --resume {saved_run}'), 10, 0.2)
     name = 'restored'; qemu(name, '-incoming', f'exec:cat {ROOT}/memory')
     assert until(lambda: monitor(name, 'query-status')['status'] == 'paused', 30); tw('disk handover db --to ash')
 monitor(name, 'cont'); seen, end = [], time.time() + 3

@@ -24,6 +24,8 @@ assert until(lambda: ash.read(2) is not None, 20), tw('alerts'); assert ash.read
 try: guest.connect(path); seen, statuses = guest.read(8192), (guest.write(OTHER, 4096), guest.flush())
 except ConnectionError: seen, statuses = None, ()
 guest.quit(); assert until(lambda: not tw('disk show db')['holder']['process'], 10)
-if (code := run(f'disk attach db --host ash --resume {saved_run}').returncode) != 1: verdict(True, f'`disk attach --resume` exits {code} for memory that is newer than the disk', '')
+done = run(f'disk attach db --host ash --resume {saved_run}')
+# That name would be refused anyway, as one from before the run's end. So the reason counts.
+if done.returncode != 1 or 'latest run' not in done.stderr: verdict(True, f'`disk attach --resume` exits {done.returncode} with "{done.stderr}" for memory that is newer than the disk', '')
 state = f'the resumed guest reads {seen} where it had flushed {NEW}, and its write and flush have the statuses {statuses}'
 verdict(seen == OLD or OK in statuses, state, state)

@@ -164,7 +164,7 @@ def saved_memory(disk):
         assert eventually(lambda: not show(disk)['holder']['process'])
         return command(f'disk attach {disk} --host {target} --resume {run}')
     with guest.idle():
-        saved = run_of(disk); machine.stop(); machine.quit(); memory = machine.ram[:], machine.offered[:], machine.taken[:]
+        machine.stop(); machine.quit(); saved = eventually(lambda: show(disk)['holder'].get('ended_run')); memory = machine.ram[:], machine.offered[:], machine.taken[:]
         if (failed := resume(saved)).code == 0: vguest.Guest().connect(failed.value['socket'], start=False).quit()
         upset(disk); again = resume(saved)
         if not judge(133, again.code == 0, f'sound memory is refused: {again.errors}'): guest.is_over = True; return end(disk)

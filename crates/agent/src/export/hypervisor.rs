@@ -10,11 +10,11 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Request};
 use tidewater_ownership::{
-    Attachment, AttachmentNumber, DiskRecord, Epoch, Process, Refusal, Requester, RunId, Way,
-    WriteSession,
+    Attachment, AttachmentNumber, DiskRecord, Epoch, Guest, Process, Refusal, Reliance, Requester,
+    RunId, Way, WriteSession,
 };
 use tidewater_transport::check_open;
-use tidewater_vhost::{GuestState, WriteSessionId};
+use tidewater_vhost::{Arrival, ExpectedMemory, GuestState, WriteSessionId};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -152,6 +152,17 @@ impl Hypervisor {
         self.presence.lock().as_ref()?.oldest_memory()
     }
 
+    /// Notes something about the guest, if its hypervisor has an attachment.
+    fn note(&self, change: impl FnOnce(&mut Guest)) {
+        if let Some(presence) = &*self.presence.lock() {
+            presence.note(change);
+        }
+    }
+
+    fn reliance(&self) -> Option<Reliance> {
+        self.presence.lock().as_ref()?.guest()?.reliance()
+    }
+
     /// The attachment that this hypervisor has, unless it has ended.
     fn attachment(&self) -> Option<Attachment> {
         let number = self.requester().attachment()?;
@@ -232,8 +243,9 @@ impl tidewater_vhost::Disk for Hypervisor {
         if self.attachment().is_none() {
             self.enter_again(Way::NewDevice).await;
         }
-        if let Some(presence) = &*self.presence.lock() {
-            presence.note_plug();
+        // A migration's destination makes a device too, but its guest has a past.
+        if !self.expects_arrival() {
+            self.note(Guest::start_afresh);
         }
     }
 
@@ -254,72 +266,56 @@ impl tidewater_vhost::Disk for Hypervisor {
             presence.note_new_guest();
             presence.note_write();
         }
+        // A guest that was asleep when it migrated has no ring that could carry a mark.
+        if !has_arrived && self.expects_arrival() {
+            let handed_over = self.disk.record().reliance;
+            self.note(|guest| guest.inherit(handed_over));
+        }
         encode(stated.write_session, self.run())
     }
 
     fn has_reliance(&self) -> bool {
-        (self.presence.lock().as_ref()).is_some_and(|it| it.relies_since().is_some())
+        self.reliance().is_some()
     }
 
-    fn may_begin(&self, [since, _]: WriteSessionId, is_boot: bool) -> bool {
-        let presence = self.presence.lock();
-        let Some(presence) = &*presence else {
-            return true;
-        };
-        if is_boot {
-            presence.rely(Some(Epoch(since)));
-        }
-        presence.relies_since().is_none_or(|it| it >= Epoch(since))
+    fn may_begin(&self, [since, _]: WriteSessionId) -> bool {
+        self.reliance().is_none_or(|it| it.allows(Epoch(since)))
     }
 
     fn note_stop(&self, position: u64) {
-        if let Some(presence) = &*self.presence.lock() {
-            presence.note_stop(position);
-        }
+        self.note(|guest| guest.stop(position));
     }
 
     fn note_passing(&self, position: u64) {
+        self.note(|guest| guest.pass(position));
+    }
+
+    fn note_boot(&self) {
         if let Some(presence) = &*self.presence.lock() {
-            presence.note_passing(position);
+            presence.note_boot();
         }
-    }
-
-    fn has_run_on_from(&self, position: u64, has_stopped: bool) -> bool {
-        (self.presence.lock().as_ref()).is_some_and(|it| it.has_run_on_from(position, has_stopped))
-    }
-
-    fn note_no_reliance(&self) {
-        if let Some(presence) = &*self.presence.lock() {
-            presence.rely(None);
-        }
-    }
-
-    fn note_boot(&self, shows_boots: bool) {
-        if let Some(presence) = &*self.presence.lock() {
-            presence.note_boot(shows_boots);
-        }
-    }
-
-    fn shows_boots(&self) -> bool {
-        (self.presence.lock().as_ref()).is_some_and(Presence::shows_boots)
     }
 
     fn expects_arrival(&self) -> bool {
         (self.presence.lock().as_ref()).is_some_and(Presence::expects_memory)
     }
 
-    fn trusts_arrival(&self) -> bool {
-        self.oldest_memory() == Some(RunId::UNKNOWN)
-    }
-
-    fn ids_since_boot(&self, id: WriteSessionId) -> Vec<WriteSessionId> {
+    fn expected_memory(&self, id: WriteSessionId, arrival: Arrival) -> ExpectedMemory {
         let (session, own) = decode(id, self.run().count);
         let booted = self.oldest_memory().unwrap_or(own);
         let migrated = (booted.attachment.0..own.attachment.0).map(|before| RunId {
             attachment: AttachmentNumber(before + 1),
             count: 1,
         });
-        Vec::from_iter(migrated.chain([booted]).map(|run| encode(session, run)))
+        // Memory that does not suit the last stop of an ended run must be from a later one.
+        let outdated = (self.disk.record().last_stop)
+            .filter(|(_, stop)| !stop.allows(arrival.position, arrival.has_stopped));
+        let runs =
+            (migrated.chain([booted])).filter(|run| outdated.is_none_or(|(ended, _)| *run > ended));
+        ExpectedMemory {
+            ids: Vec::from_iter(runs.map(|run| encode(session, run))),
+            is_trusted: booted == RunId::UNKNOWN && outdated.is_none(),
+        }
     }
 
     fn open(&self, id: WriteSessionId) -> Self::Device {
@@ -355,12 +351,11 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn guest_changed(&self, state: GuestState) {
-        if let Some(presence) = &*self.presence.lock() {
-            match state {
-                GuestState::Running(Some([since, _])) => presence.note_running(Epoch(since)),
-                _ => presence.note_halt(),
-            }
-        }
+        self.note(|guest| match state {
+            GuestState::Running(Some([since, _])) => guest.begin(Epoch(since)),
+            GuestState::Running(None) | GuestState::Stopped => guest.halt(),
+            GuestState::Failing => guest.fail(),
+        });
         if state != GuestState::Stopped
             && self.presence.lock().is_none()
             && let Some(process) = self.process

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{AttachMode, AttachmentNumber, DiskName, HostName, RunName};
+use tidewater_ownership::{AttachMode, AttachmentNumber, DiskName, HostName, ResumeName, RunName};
 use utoipa::{IntoParams, ToSchema};
 
 /// The query of a request to attach a disk.
@@ -16,11 +16,11 @@ pub struct AttachOptions {
     #[serde(default)]
     #[param(value_type = Option<String>)]
     pub mode: AttachMode,
-    /// The run from which the guest's memory was saved. With `successor`, the request is refused unless that
+    /// The holder's `ended_run` after the guest's memory was saved. With `successor`, the request is refused unless that
     /// is the disk's latest. With `force`, the host gets a successor regardless.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<String>)]
-    pub resume: Option<RunName>,
+    pub resume: Option<ResumeName>,
     /// The host or the run that a `successor` migrates from. The request is refused unless that is the holder's.
     /// It is required while a fenced guest may still run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -79,7 +79,7 @@ pub struct AttachmentState {
     /// The attachment's number.
     #[schema(value_type = u32)]
     pub attachment: AttachmentNumber,
-    /// The name of the latest process's use of the attachment. Keep it with any memory that is saved.
+    /// The name of the latest process's use of the attachment.
     #[schema(value_type = String)]
     pub run: RunName,
     /// The id of that process on the host, or `remote` for a client on TCP. It is null once the process has exited.
@@ -88,6 +88,11 @@ pub struct AttachmentState {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub booted_in: Option<RunName>,
+    /// The name under which memory from this run is restored. It is there only once the run has ended. Keep it with
+    /// the memory that the hypervisor has saved as its last act.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub ended_run: Option<ResumeName>,
 }
 
 impl AttachmentState {

@@ -21,10 +21,18 @@ pub(crate) fn attaching(
     match (options.mode, options.resume, &options.from) {
         (AttachMode::Migrating, ..) => Err(ApiError::invalid(Refusal::Migrating)),
         (mode, None, None) | (mode @ AttachMode::Successor, None, _) => Ok(vec![attach(mode)]),
-        (AttachMode::Successor, Some(run), None) => {
-            // The record refuses outdated memory with its own words.
-            let as_asked = || vec![Change::Resume(host.clone(), run)];
-            Ok(resuming(cluster, record, host, run).unwrap_or_else(as_asked))
+        (AttachMode::Successor, Some(name), None) => {
+            match resuming(cluster, record, host, name.run) {
+                // The record refuses outdated memory with its own words.
+                None => Ok(vec![Change::Resume(host.clone(), name.run)]),
+                Some(changes) if name == record.resume_name(name.run.run) => Ok(changes),
+                Some(_) => Err(ApiError::conflict(format!(
+                    "{name} is not the name of a run that has ended, so the guest may have run on after its memory was \
+                 saved. If it has not, pass the name that `tidewater disk show {}` gives as `ended_run` once the \
+                 hypervisor has exited",
+                    record.name
+                ))),
+            }
         }
         (AttachMode::Force, Some(_), None) => Ok(vec![
             attach(AttachMode::Force),

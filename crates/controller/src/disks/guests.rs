@@ -84,18 +84,24 @@ pub(crate) fn resuming(
     let holder = record.attachments.holder()?;
     let latest = record.run_name(holder.run());
     let resume = Change::Resume(host.clone(), latest);
-    if saved == latest {
-        return Some(vec![resume]);
-    }
-    let is_unchanged = (record.run_name(last_written(cluster, record)?)..latest).contains(&saved);
-    let trust = match &record.outdated_stops {
-        Some((run, _)) if *run == saved.run => Change::TrustEarlierRun,
-        _ => Change::TrustMemory,
+    let oldest = last_written(cluster, record).unwrap_or(holder.run());
+    let trust = match record.last_stop {
+        _ if oldest == holder.run() => None,
+        Some((run, _)) if run == oldest => Some(Change::TrustEarlierRun),
+        _ => Some(Change::TrustMemory),
     };
-    is_unchanged.then(|| vec![resume, trust])
+    let is_unchanged = (record.run_name(oldest)..=latest).contains(&saved);
+    is_unchanged.then(|| Vec::from_iter([resume].into_iter().chain(trust)))
 }
 
-/// The last run that may have written, if the holder's latest is known to have ended without a write.
+/// Whether `attachment` holds the disk, and its latest run is over, so that no guest can go on under that run's name.
+pub(super) fn has_ended(cluster: &Cluster, record: &DiskRecord, attachment: &Attachment) -> bool {
+    attachment.is_holder()
+        && attachment.run().count > 0
+        && (attachment.process().is_none() || last_written(cluster, record).is_some())
+}
+
+/// The last run that may have written, if the holder's host has said so once the latest run was over.
 pub(crate) fn last_written(cluster: &Cluster, record: &DiskRecord) -> Option<RunId> {
     let holder = record.attachments.holder()?;
     let &(written, ended) = (cluster.host_status(&holder.host)?.unwritten_runs).get(&record.id)?;

@@ -8,6 +8,7 @@ use tidewater_ownership::{
     Attachment, CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Process, Role,
 };
 
+use super::guests::has_ended;
 use crate::cluster::Cluster;
 use crate::disks;
 use crate::roll_call::reported_copies;
@@ -62,10 +63,12 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         vm: record.vm.clone(),
         attached,
         writer: attachments.live().first().map(|writer| writer.host.clone()),
-        holder: attachments.holder().map(|it| attachment_state(record, it)),
+        holder: attachments
+            .holder()
+            .map(|it| attachment_state(cluster, record, it)),
         successor: attachments
             .successor()
-            .map(|it| attachment_state(record, it)),
+            .map(|it| attachment_state(cluster, record, it)),
         failing_guests: record.attached.iter().filter(is_failing).cloned().collect(),
         fenced: fenced.cloned().collect(),
         moving: record.moving.as_ref().map(|job| job.id),
@@ -88,7 +91,11 @@ fn known_allocation(copy: &CopyReport) -> Option<u64> {
     (copy.state != CopyState::Missing && !copy.is_unreadable).then_some(copy.allocated_bytes)
 }
 
-fn attachment_state(record: &DiskRecord, attachment: &Attachment) -> AttachmentState {
+fn attachment_state(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    attachment: &Attachment,
+) -> AttachmentState {
     AttachmentState {
         host: attachment.host.clone(),
         attachment: attachment.number,
@@ -98,6 +105,8 @@ fn attachment_state(record: &DiskRecord, attachment: &Attachment) -> AttachmentS
             Process::Remote => "remote".to_owned(),
         }),
         booted_in: Some(record.run_name(attachment.oldest_memory().unwrap_or(attachment.run()))),
+        ended_run: has_ended(cluster, record, attachment)
+            .then(|| record.resume_name(attachment.run())),
     }
 }
 

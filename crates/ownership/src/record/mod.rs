@@ -17,6 +17,7 @@ use crate::backups::Backup;
 use crate::gaps::Gaps;
 use crate::ids::{CopyId, CutId, DiskId, DiskName, Epoch, HostName, Position};
 use crate::io_limits::IoLimits;
+use crate::memory::{LastStop, Reliance};
 use crate::provisioning::Provisioning;
 use crate::roll_call::RecordMark;
 use crate::runs::RunId;
@@ -127,11 +128,17 @@ pub struct DiskRecord {
     /// they have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub abandoned: Vec<HostName>,
-    /// The latest run that has ended, if its guest has run on after any stop, and where its rings stood at those
-    /// stops. Memory that was copied at one of them is outdated, on whichever host it is restored. A handover passes
-    /// them to the run that has restored it.
+    /// Version 11 has stored this, and nothing uses it any more.
+    #[serde(default, skip_serializing)]
+    pub outdated_stops: Ignored,
+    /// The latest run that has ended with a guest on vhost-user, and where that guest was last seen. Memory from this
+    /// run or an earlier one must suit that, on whichever host it is restored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub outdated_stops: Option<(RunId, Vec<u64>)>,
+    pub last_stop: Option<(RunId, LastStop)>,
+    /// What the holder's guest may rely on, for a successor whose memory does not show that. A late word of the
+    /// holder's host names too old a session, which only refuses a sound guest.
+    #[serde(default, skip_serializing_if = "Reliance::is_default")]
+    pub reliance: Reliance,
     /// The standby that has missed the roll call of this generation, if the owner has answered it and was in no
     /// doubt. Any fence that only this standby has was then never confirmed, and it drops that before a failover.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -325,7 +332,9 @@ impl DiskRecord {
             lineage: Ignored,
             created_in: None,
             abandoned: Vec::new(),
-            outdated_stops: None,
+            outdated_stops: Ignored,
+            last_stop: None,
+            reliance: Reliance::default(),
             overruled_standby: None,
             told_size_bytes: None,
         }

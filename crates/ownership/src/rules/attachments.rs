@@ -2,13 +2,12 @@
 //!
 //! Every host with a live attachment is also listed in [`DiskRecord::attached`], and so keeps a socket.
 
-use crate::attachments::{ATTACHED_MAX, AttachMode, AttachmentNumber, Attachments};
-use crate::guests::STOPS_MAX;
+use crate::attachments::{ATTACHED_MAX, AttachMode, Attachments};
 use crate::ids::HostName;
+use crate::memory::LastStop;
 use crate::record::DiskRecord;
 use crate::refusal::{Refusal, require};
-use crate::runs::RunId;
-use crate::runs::RunName;
+use crate::runs::{RunId, RunName};
 
 impl DiskRecord {
     pub(super) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
@@ -52,61 +51,17 @@ impl DiskRecord {
         Ok(())
     }
 
-    pub(super) fn end_run(&mut self, host: &HostName, run: RunId, outdated_stops: &[u64]) {
+    pub(super) fn is_held_by(&self, host: &HostName, run: RunId) -> bool {
+        (self.attachments.holder()).is_some_and(|it| it.run() == run && it.host == *host)
+    }
+
+    pub(super) fn end_run_at(&mut self, host: &HostName, run: RunId, last_stop: LastStop) {
         self.attachments.end_run(host, run);
-        let holder = self.attachments.holder();
-        if holder.is_some_and(|it| it.run() == run && it.host == *host) && !self.trusts_successor()
-        {
-            let stops = Vec::from_iter(outdated_stops.iter().copied().take(STOPS_MAX));
-            // A run with no stops may be a tool's look, after which the memory of the run before is still restored.
-            let earlier =
-                (self.outdated_stops.take()).filter(|it| it.0.attachment == run.attachment);
-            self.outdated_stops = (!stops.is_empty()).then_some((run, stops)).or(earlier);
+        // A run that ends beside a successor has migrated. Its handover vouches for that memory, even if the agent
+        // has died before it could note the stop.
+        if self.is_held_by(host, run) && self.attachments.successor().is_none() {
+            self.last_stop = Some((run, last_stop));
         }
-    }
-
-    fn trusts_successor(&self) -> bool {
-        (self.attachments.successor()).is_some_and(|it| it.oldest_memory() == Some(RunId::UNKNOWN))
-    }
-
-    /// The positions after which the guest whose memory a successor expects has run on, if its run has ended.
-    pub fn outdated_stops_of_holder(&self) -> &[u64] {
-        let (Some(holder), Some((run, stops))) = (self.attachments.holder(), &self.outdated_stops)
-        else {
-            return &[];
-        };
-        let is_earlier = run.attachment == holder.number && self.trusts_successor();
-        if (*run == holder.run() || is_earlier) && !holder.has_local_process() {
-            stops
-        } else {
-            &[]
-        }
-    }
-
-    /// The same, for the memory that `run` may bring. A guest that is restored paused shows that after its handover.
-    pub fn outdated_stops_for(&self, run: RunId) -> &[u64] {
-        match &self.outdated_stops {
-            Some((own, stops)) if *own == run => stops,
-            _ => self.outdated_stops_of_holder(),
-        }
-    }
-
-    pub(super) fn hand_over_guest(
-        &mut self,
-        from: Option<RunId>,
-        attachment: AttachmentNumber,
-    ) -> Result<(), Refusal> {
-        let stops = self.outdated_stops_of_holder().to_vec();
-        let is_repeated = (self.attachments.holder()).is_some_and(|it| it.number == attachment);
-        self.change_attachments(|list| list.hand_over(from, attachment))?;
-        if !is_repeated {
-            let first = RunId {
-                attachment,
-                count: 1,
-            };
-            self.outdated_stops = (!stops.is_empty()).then_some((first, stops));
-        }
-        Ok(())
     }
 
     pub(super) fn detach(&mut self, host: &HostName) {

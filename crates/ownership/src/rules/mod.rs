@@ -178,19 +178,31 @@ impl DiskRecord {
             Change::Resume(host, saved) => self.resume(host, *saved)?,
             Change::TrustMemory => {
                 self.attachments.trust_memory();
-                self.outdated_stops = None;
+                self.last_stop = None;
             }
             Change::TrustEarlierRun => self.attachments.trust_memory(),
-            Change::HandOver { from, to } => self.hand_over_guest(*from, *to)?,
+            Change::HandOver { from, to } => {
+                self.change_attachments(|list| list.hand_over(*from, *to))?;
+            }
             Change::Bind { host, run, process } => {
                 self.change_attachments(|list| list.bind(host, *run, *process))?;
             }
-            Change::EndRun { host, run } => self.end_run(host, *run, &[]),
-            Change::EndRunAfterStops {
+            Change::EndRun { host, run } | Change::EndRunAfterStops { host, run, .. } => {
+                self.attachments.end_run(host, *run);
+            }
+            Change::EndRunAt {
                 host,
                 run,
-                outdated_stops,
-            } => self.end_run(host, *run, outdated_stops),
+                last_stop,
+            } => self.end_run_at(host, *run, *last_stop),
+            Change::NoteReliance {
+                host,
+                run,
+                reliance,
+            } => {
+                require(self.is_held_by(host, *run), Refusal::Superseded)?;
+                self.reliance = *reliance;
+            }
             Change::Detach(host) => self.detach(host),
             Change::SetAbandoned(hosts) => self.abandoned.clone_from(hosts),
             Change::Fence(host) => self.attachments.detach(host),

@@ -3,7 +3,7 @@
 use anyhow::{bail, ensure};
 use clap::{ArgGroup, Args};
 use tidewater_api::{AttachOptions, Client, Disk, DiskFilter, DiskHandover};
-use tidewater_ownership::{AttachMode, DiskName, HostName, Refusal, RunName};
+use tidewater_ownership::{AttachMode, DiskName, HostName, Refusal, ResumeName};
 
 use crate::exit::BadUsage;
 use crate::output::Output;
@@ -25,10 +25,10 @@ pub(crate) struct Attach {
     /// fenced guest may still run
     #[arg(long, value_name = "HOST|RUN", requires = "successor")]
     from: Option<String>,
-    /// For memory that was saved from this run, which `disk show` printed. It makes a successor, and is
-    /// refused if another guest has had the disk since
-    #[arg(long, value_name = "RUN")]
-    resume: Option<RunName>,
+    /// For saved memory. `disk show` printed this name once its hypervisor had exited. It makes a
+    /// successor, and is refused if another guest has had the disk since
+    #[arg(long, value_name = "ENDED_RUN")]
+    resume: Option<ResumeName>,
     // Off by default. Each client on TCP then gets an export of its own. There is no gain to measure. It is off
     // because it fences the host's earlier client. Turn it on whenever such a client boots. See journal/handover.md.
     /// Replace the host's attachment, which fences any client on TCP that has used it

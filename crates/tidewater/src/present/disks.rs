@@ -231,5 +231,6 @@ fn attachment(state: &AttachmentState) -> String {
         Some("remote") => "used over TCP".to_owned(),
         Some(pid) => format!("process {pid}"),
     };
-    format!("{}, run {}, {process}", state.host, state.run)
+    let ended = (state.ended_run).map_or_else(String::new, |name| format!(", ended as {name}"));
+    format!("{}, run {}, {process}{ended}", state.host, state.run)
 }

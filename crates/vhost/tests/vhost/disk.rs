@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_vhost::{Disk, WriteSessionId};
+use tidewater_vhost::{Arrival, Disk, ExpectedMemory, WriteSessionId};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 
@@ -32,7 +32,10 @@ pub(crate) struct State {
     /// How often the server has said that the hypervisor makes a new device.
     pub new_devices: usize,
     /// The write session on which the guest may rely, even after a reset.
-    relies_on: Option<WriteSessionId>,
+    pub relies_on: Option<WriteSessionId>,
+    /// Where the guest has last stopped, and what the server has last said of memory that had arrived.
+    pub stop: Option<u64>,
+    pub arrival: Option<Arrival>,
     pub executed: Vec<Request>,
     /// Whether the server has said that the hypervisor has gone.
     pub is_hung_up: bool,
@@ -119,17 +122,17 @@ impl Disk for Ram {
         self.state.lock().relies_on.is_some()
     }
 
-    fn may_begin(&self, write_session: WriteSessionId, is_boot: bool) -> bool {
+    fn may_begin(&self, write_session: WriteSessionId) -> bool {
         let relies_on = &mut self.state.lock().relies_on;
-        relies_on.take_if(|_| is_boot);
         relies_on.get_or_insert(write_session)[0] == write_session[0]
     }
 
-    fn note_stop(&self, _: u64) {
-        self.note_no_reliance();
+    fn note_stop(&self, position: u64) {
+        let state = &mut *self.state.lock();
+        (state.stop, state.relies_on) = (Some(position), None);
     }
 
-    fn note_no_reliance(&self) {
+    fn note_boot(&self) {
         self.state.lock().relies_on = None;
     }
 
@@ -137,8 +140,17 @@ impl Disk for Ram {
         !self.state.lock().expects_boot
     }
 
-    fn ids_since_boot(&self, [since, attachment]: WriteSessionId) -> Vec<WriteSessionId> {
-        Vec::from_iter((self.state.lock().booted_under..=attachment).map(|it| [since, it]))
+    fn expected_memory(
+        &self,
+        [since, attachment]: WriteSessionId,
+        arrival: Arrival,
+    ) -> ExpectedMemory {
+        let state = &mut *self.state.lock();
+        state.arrival = Some(arrival);
+        ExpectedMemory {
+            ids: Vec::from_iter((state.booted_under..=attachment).map(|it| [since, it])),
+            is_trusted: false,
+        }
     }
 
     fn run_on_another_thread(&self, work: BoxFuture<'static, ()>) {

@@ -112,11 +112,12 @@ pub(crate) fn holders_run(cluster: &Cluster) -> Result<String> {
     Ok(disk["holder"]["run"].as_str().context("no run")?.to_owned())
 }
 
-/// Ends the holder's VM, and waits until the registry has heard of that. Returns the name of its run.
+/// Ends the holder's VM, and waits until the registry has heard of that. Returns the name that would restore its memory.
 pub(crate) fn shut_down(cluster: &Cluster, vm: Vm) -> Result<String> {
     drop(vm);
-    wait_until("the run to end", TIMEOUT, || {
-        Ok(cluster.operate("disk show db")?["holder"]["process"].is_null())
-    })?;
-    holders_run(cluster)
+    wait_for("the run to end", TIMEOUT, || {
+        let holder = cluster.operate("disk show db")?["holder"].take();
+        ensure!(holder["process"].is_null());
+        Ok(holder["ended_run"].as_str().context("no name")?.to_owned())
+    })
 }

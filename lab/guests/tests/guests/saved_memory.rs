@@ -26,7 +26,10 @@ fn save(cluster: &Cluster, guest: &mut Machine) -> Result<String> {
     wait_for("the run to end", TIMEOUT, || {
         let disk: Value = cluster.cli().json(&["disk", "show", DISK])?;
         ensure!(disk["holder"]["process"].is_null());
-        Ok(disk["holder"]["run"].as_str().context("no run")?.to_owned())
+        Ok(disk["holder"]["ended_run"]
+            .as_str()
+            .context("no run")?
+            .to_owned())
     })
 }
 

@@ -80,11 +80,11 @@ impl GuestList {
         (guests.filter(|it| !it.has_left()).map(|it| it.name)).collect()
     }
 
-    /// For each attached disk whose latest run has ended and has written nothing, what [`Guest::unwritten_runs`] says.
+    /// For each attached disk whose latest run has ended, what [`Guest::ended_runs`] says.
     pub(crate) fn unwritten_runs(&self, host: &Host) -> BTreeMap<DiskId, (RunId, RunId)> {
         let guests = self.borrow().all().to_vec();
         let of_latest = guests.iter().filter_map(|guest| {
-            let runs = guest.unwritten_runs()?;
+            let runs = guest.ended_runs()?;
             let latest = attached_record(host, guest.disk)?
                 .attachments
                 .holder()?

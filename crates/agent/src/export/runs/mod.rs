@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_device::Request;
 use tidewater_ownership::{
-    Attachment, AttachmentNumber, Change, DiskId, DiskRecord, Entry, Epoch, Goodbye, Position,
-    Process, Refusal, Requester, RunId, Way, passed,
+    Attachment, AttachmentNumber, Change, DiskId, DiskRecord, Entry, Goodbye, Guest, Position,
+    Process, Refusal, Requester, RunId, Way,
 };
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -77,8 +77,6 @@ struct User {
     process: Process,
     run: RunId,
     oldest_memory: Option<RunId>,
-    /// The stops of the run before at which its guest did not stay.
-    outdated_stops: Vec<u64>,
     /// Whether another process had the attachment before, and this one has yet to boot a guest.
     is_follower: AtomicBool,
     connections: AtomicUsize,
@@ -188,13 +186,22 @@ impl Runs {
     ) -> Result<Presence, Turned> {
         let process = process.ok_or(Turned::Unseen)?;
         let (began, mut backoff) = (Instant::now(), Backoff::up_to(LOOK_INTERVAL_MAX));
-        let (mut is_fresh, mut is_follower) = (false, false);
+        let (mut is_fresh, mut is_follower, mut has_ended_last) = (false, false, false);
         loop {
             let record = self.cached_record(host).record;
             match self.try_entry(host, &record, way, process, is_follower) {
                 Ok(presence) => {
                     host.guest_list.await_stored(record.id).await;
                     return Ok(presence);
+                }
+                // The next run would take the place of the last one's end, which says where its guest has stopped.
+                Err(Obstacle::Unbound(_))
+                    if !has_ended_last
+                        && let Some(end @ Change::EndRunAt { .. }) =
+                            self.due_end(host, &record) =>
+                {
+                    has_ended_last = true;
+                    self.ask(host, end).await?;
                 }
                 Err(Obstacle::Unbound(run)) => {
                     host.old_list.check(record.id, run, process)?;
@@ -272,7 +279,6 @@ impl Runs {
                 process,
                 run,
                 oldest_memory: list.get(run.attachment).and_then(Attachment::oldest_memory),
-                outdated_stops: record.outdated_stops_for(run).to_vec(),
                 is_follower: is_follower.into(),
                 connections: 0.into(),
                 told_size_bytes: 0.into(),
@@ -323,9 +329,27 @@ impl Presence {
 
     /// Whether memory may still arrive. A run takes it only once, and only before any guest has booted.
     pub(super) fn expects_memory(&self) -> bool {
+        self.user.oldest_memory.is_some() && !self.guest().is_some_and(|it| it.has_begun())
+    }
+
+    /// What this host remembers of the process.
+    pub(super) fn guest(&self) -> Option<Guest> {
         let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        user.oldest_memory.is_some()
-            && !(self.host.guest_list.borrow()).has_begun(&record, user.run, user.process)
+        (self
+            .host
+            .guest_list
+            .borrow()
+            .get(&record, user.run, user.process))
+        .cloned()
+    }
+
+    /// Changes what this host remembers of the process.
+    pub(super) fn note(&self, change: impl FnOnce(&mut Guest)) {
+        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
+        self.host.guest_list.change(|guests| {
+            guests.get_mut(&record, user.run, user.process).map(change);
+        });
+        self.runs.changed.notify_one();
     }
 
     /// Call this before a request over NBD runs.
@@ -349,24 +373,6 @@ impl Presence {
         }
     }
 
-    /// Notes that the guest in this process runs in the write session from `since`.
-    pub(super) fn note_running(&self, since: Epoch) {
-        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        (self.host.guest_list).change(|it| it.begin(&record, user.run, user.process, since));
-    }
-
-    /// Notes that the guest in this process has stopped with its rings at `position`, and all its writes durable.
-    pub(super) fn note_stop(&self, position: u64) {
-        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        (self.host.guest_list).change(|it| it.stop(&record, user.run, user.process, position));
-    }
-
-    /// Notes that the guest in this process is getting its first answer since its rings were started at `position`.
-    pub(super) fn note_passing(&self, position: u64) {
-        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        (self.host.guest_list).change(|it| it.pass(&record, user.run, user.process, position));
-    }
-
     /// Notes that the guest in this process has been told this size.
     pub(super) fn note_told_size(&self, size_bytes: u64) {
         self.user
@@ -375,48 +381,10 @@ impl Presence {
         self.runs.changed.notify_one();
     }
 
-    /// Whether the guest of the run before is known to have run on from `position`, if it `has_stopped` there, or
-    /// else to have had an answer beyond it.
-    pub(super) fn has_run_on_from(&self, position: u64, has_stopped: bool) -> bool {
-        let stops = &self.user.outdated_stops;
-        stops.contains(&passed(position)) || (has_stopped && stops.contains(&position))
-    }
-
-    /// The start of the oldest write session on which the guest in this process may rely.
-    pub(super) fn relies_since(&self) -> Option<Epoch> {
-        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        (self.host.guest_list.borrow()).relies_since(&record, user.run, user.process)
-    }
-
-    /// Replaces what [`Presence::relies_since`] returns.
-    pub(super) fn rely(&self, since: Option<Epoch>) {
-        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        if self.relies_since() != since {
-            (self.host.guest_list).change(|it| it.rely(&record, user.run, user.process, since));
-        }
-    }
-
-    /// Notes that the guest in this process is no longer being served.
-    pub(super) fn note_halt(&self) {
-        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        (self.host.guest_list).change(|it| it.halt(&record, user.run, user.process));
-    }
-
-    /// Notes that the guest in this process is booting, and whether this disk will show its next boot.
-    pub(super) fn note_boot(&self, shows_boots: bool) {
-        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        (self.host.guest_list).change(|it| it.boot(&record, user.run, user.process, shows_boots));
-    }
-
-    /// Notes that this process is making a new device for the disk.
-    pub(super) fn note_plug(&self) {
-        let (record, user) = (self.runs.cached_record(&self.host).record, &self.user);
-        (self.host.guest_list).change(|it| it.plug(&record, user.run, user.process));
-    }
-
-    /// Whether any disk of this process will show its guest's next boot.
-    pub(super) fn shows_boots(&self) -> bool {
-        (self.host.guest_list.borrow()).shows_boots(self.user.process)
+    /// Notes that firmware has taken this disk, so that the guest is booting on all its disks.
+    pub(super) fn note_boot(&self) {
+        self.note(Guest::halt);
+        self.host.guest_list.change(|it| it.boot(self.user.process));
     }
 
     /// Notes that a guest in this process has begun to use the disk, and relies on nothing from before.

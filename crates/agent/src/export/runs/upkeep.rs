@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_ownership::{Attachment, Change, DiskRecord};
+use tidewater_ownership::{Attachment, Change, DiskRecord, Guest};
+use tidewater_version::Version;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -70,22 +71,30 @@ impl Runs {
         })
     }
 
+    /// Returns the change that ends a run whose process has gone.
+    pub(super) fn due_end(&self, host: &Host, record: &DiskRecord) -> Option<Change> {
+        let mut unconnected = self.unconnected(host, record);
+        let ended = unconnected.find(|it| it.process().is_some_and(has_exited))?;
+        let (run, process) = (ended.run(), ended.process()?);
+        let last_stop =
+            (host.guest_list.borrow().get(record, run, process)).and_then(Guest::last_stop);
+        let last_stop = last_stop.filter(|_| host.context.has_version(Version::GUEST_MEMORY));
+        let host = host.context.name().clone();
+        Some(match last_stop {
+            Some(last_stop) => Change::EndRunAt {
+                host,
+                run,
+                last_stop,
+            },
+            None => Change::EndRun { host, run },
+        })
+    }
+
     /// Returns a change that `record` needs.
     fn due_change(&self, host: &Host, record: &DiskRecord) -> Option<Change> {
         let (here, list) = (host.context.name(), &record.attachments);
-        let mut unconnected = self.unconnected(host, record);
-        if let Some(ended) = unconnected.find(|it| it.process().is_some_and(has_exited)) {
-            let run = ended.run();
-            let outdated_stops = host.guest_list.borrow().outdated_stops(record, run);
-            let host = here.clone();
-            return Some(match outdated_stops.is_empty() {
-                true => Change::EndRun { host, run },
-                false => Change::EndRunAfterStops {
-                    host,
-                    run,
-                    outdated_stops,
-                },
-            });
+        if let Some(change) = due_reliance(host, record).or_else(|| self.due_end(host, record)) {
+            return Some(change);
         }
         let mut users = self.users.lock();
         users.retain(|it| it.is_connected() || !list.is_fenced(it.run.attachment));
@@ -102,4 +111,19 @@ impl Runs {
             process: forgotten.process,
         })
     }
+}
+
+/// Returns the change that tells a later successor what the holder's guest relies on. Only a loss or a refusal needs one.
+fn due_reliance(host: &Host, record: &DiskRecord) -> Option<Change> {
+    let holder = (record.attachments.holder()).filter(|it| it.host == *host.context.name())?;
+    let (run, process) = (holder.run(), holder.process()?);
+    let reliance =
+        (host.guest_list.borrow().get(record, run, process))?.reliance_to_hand_over(record)?;
+    let is_due = reliance != record.reliance && host.context.has_version(Version::GUEST_MEMORY);
+    let host = holder.host.clone();
+    is_due.then_some(Change::NoteReliance {
+        host,
+        run,
+        reliance,
+    })
 }
