@@ -14,7 +14,7 @@ use tidewater_ownership as ownership;
 use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, Epoch, HostName, MoveId, Position};
 
 use crate::disks::Flaw;
-use crate::disks::questions::Questions;
+use crate::disks::questions::SoundnessQuestions;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Fleet, HostStatus, LIBVIRT_UP_SECONDS, LibvirtStatus, Seconds, UP_SECONDS};
 use crate::store::{Catalog, HostEntry, Intent, MoveEntry, RegistryUpdate, Versioned};
@@ -27,7 +27,7 @@ pub(crate) struct State {
     /// What the hosts have reported. It is empty unless this controller leads.
     pub fleet: Fleet,
     /// Which copies the leader's decisions are waiting to rely on.
-    pub questions: Arc<Questions>,
+    pub questions: Arc<SoundnessQuestions>,
     /// Whether this controller is the leader.
     pub leading: bool,
     /// Whether guests must use TLS, which the URIs that they are given have to say.
@@ -91,7 +91,7 @@ impl State {
 pub(crate) struct Cluster<'a> {
     pub catalog: &'a Catalog,
     pub fleet: &'a Fleet,
-    pub questions: &'a Questions,
+    pub questions: &'a SoundnessQuestions,
     /// When the request arrived that is being decided, if one is.
     pub requested_at: Option<MonotonicTimestamp>,
     /// The instant of this view, on the fleet's monotonic clock.

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName};
 
@@ -55,6 +56,66 @@ impl Cursor {
     }
 }
 
+/// A source of views of the cluster, for a decision that looks at too much for one view.
+///
+/// Whoever holds a view delays every report. Such a decision therefore takes one view after another, and must allow for
+/// changes between them.
+pub(crate) trait Reader {
+    /// Calls `look` with the cluster as it is known now.
+    #[track_caller]
+    fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T;
+
+    /// Like [`Reader::read`], for a look at one disk or one host that a guest or an operator is
+    /// waiting for. It never waits for a scan, and must be too short to delay a writer.
+    fn read_briefly<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T;
+
+    /// Does `work`, which concerns this many `items`. If they are many, other tasks carry on without this thread.
+    fn lengthy<T>(&self, items: usize, work: impl FnOnce() -> T) -> T;
+
+    /// Calls `look` for one slice of `items` after another, each with a view of its own. Every
+    /// scan of all hosts or all standbys must be made this way.
+    fn read_in_slices<T>(&self, items: &[T], mut look: impl FnMut(&Cluster, &[T])) {
+        self.lengthy(items.len(), || {
+            for slice in items.chunks(ITEMS_PER_HOLD) {
+                self.read(|cluster| look(cluster, slice));
+            }
+        });
+    }
+
+    /// The name of every registered host, in order.
+    fn host_names(&self) -> Vec<HostName> {
+        self.read(|cluster| cluster.catalog.index.hosts.all().to_vec())
+    }
+}
+
+impl<R: Reader> Reader for Arc<R> {
+    fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
+        R::read(self, look)
+    }
+
+    fn read_briefly<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
+        R::read_briefly(self, look)
+    }
+
+    fn lengthy<T>(&self, items: usize, work: impl FnOnce() -> T) -> T {
+        R::lengthy(self, items, work)
+    }
+}
+
+impl Reader for Controller {
+    fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
+        Controller::read(self, look)
+    }
+
+    fn read_briefly<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
+        Controller::read_briefly(self, look)
+    }
+
+    fn lengthy<T>(&self, items: usize, work: impl FnOnce() -> T) -> T {
+        lengthy(items, work)
+    }
+}
+
 impl Controller {
     /// Calls `look` with the cluster as this controller knows it now, under the read lock. The
     /// catalog may be slightly behind the registry.
@@ -63,25 +124,9 @@ impl Controller {
         look(&self.state.read().current())
     }
 
-    /// Like [`Controller::read`], for a look at one disk or one host that a guest or an operator is
-    /// waiting for. It never waits for a scan, and must be too short to delay a writer.
+    /// See [`Reader::read_briefly`].
     pub(crate) fn read_briefly<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
         look(&self.state.read_briefly().current())
-    }
-
-    /// Calls `look` for one slice of `items` after another, and releases the lock between them. Every
-    /// scan of all hosts or all standbys must be made this way.
-    pub(crate) fn read_in_slices<T>(&self, items: &[T], mut look: impl FnMut(&Cluster, &[T])) {
-        lengthy(items.len(), || {
-            for slice in items.chunks(ITEMS_PER_HOLD) {
-                self.read(|cluster| look(cluster, slice));
-            }
-        });
-    }
-
-    /// The name of every registered host, in order.
-    pub(crate) fn host_names(&self) -> Vec<HostName> {
-        self.read(|cluster| cluster.catalog.index.hosts.all().to_vec())
     }
 
     /// Like [`Controller::catch_up`], but all who call during one check share the next. After an

@@ -18,6 +18,19 @@ const STORED: [&str; 2] = ["volume::", "agent::Label"];
 const ALSO_STORED: [&str; 2] = ["ownership::Attachments", "ownership::Provisioning"];
 /// The command line's own types are only printed.
 const UNSHARED_CRATE: &str = "tidewater";
+/// The types and the fields that the source code spells differently from the golden files, each with its spelling
+/// there. No encoding holds the name of a type, so a type may be renamed or moved.
+const FORMER_SPELLINGS: [(&str, &str); 3] = [
+    ("PowerOffQuestion", "Question"),
+    (
+        "before_patch: Option<Baseline>",
+        "before_patch: Option<crate::rollout::Baseline>",
+    ),
+    (
+        "called_safe: Option<PowerOffQuestion>",
+        "called_safe: Option<crate::hosts::control_plane::Question>",
+    ),
+];
 
 /// The types of this checkout. A type that is both sent and stored in a host's files is in both schemas.
 #[derive(Debug)]
@@ -125,16 +138,23 @@ fn describe(item: &Item) -> Option<(String, Shape)> {
         members,
     };
     let is_serialized = derives.contains("Serialize") || derives.contains("Deserialize");
-    is_serialized.then(|| (name.to_string(), shape))
+    is_serialized.then(|| (as_listed(&FORMER_SPELLINGS, name.to_string()), shape))
 }
 
 fn describe_fields(fields: &Fields) -> Vec<String> {
     let describe = |field: &Field| {
         let name = field.ident.as_ref().map(|name| format!("{name}: "));
-        annotate(name.unwrap_or_default() + &tidy(&field.ty), &field.attrs)
+        let text = name.unwrap_or_default() + &tidy(&field.ty);
+        annotate(as_listed(&FORMER_SPELLINGS, text), &field.attrs)
     };
     let is_encoded = |field: &&Field| arguments_of("serde", &field.attrs) != "skip";
     fields.iter().filter(is_encoded).map(describe).collect()
+}
+
+/// Returns what the golden files have for `text`, by a `table` of present and former names.
+fn as_listed(table: &[(&str, &str)], text: String) -> String {
+    let found = table.iter().find(|(present, _)| *present == text);
+    found.map_or(text, |(_, former)| (*former).to_owned())
 }
 
 /// Appends the `serde` attributes, if there are any, to `text`.

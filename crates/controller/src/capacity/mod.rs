@@ -23,5 +23,5 @@ pub(crate) use emptying::{
     machine_must_leave, must_leave_host,
 };
 pub(crate) use shortage::{alerts, is_nearly_full, is_short_of_space, may_be_short};
-pub(crate) use stale::expired_copies;
+pub(crate) use stale::{Retention, expired_copies};
 pub(crate) use view::{FleetSpace, drive_spaces, host_space};

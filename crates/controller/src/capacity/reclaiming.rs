@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tidewater_api::agent::CopyReport;
 use tidewater_ownership::{Change, DiskRecord, HostName, Retired, Role};
 use tokio::sync::Notify;
@@ -15,6 +14,7 @@ use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::disks;
 use crate::fleet::{HostStatus, Seconds};
+use crate::reading::Reader;
 use crate::store::{RegistryUpdate, Versioned};
 
 /// The pause before another look at a host whose shortage has to wait for a report. It is a judgement.
@@ -25,7 +25,7 @@ const INTERVAL_MIN: Duration = Duration::from_millis(2);
 /// The hosts that may have come to lack space.
 #[derive(Debug, Default)]
 pub(crate) struct Suspects {
-    hosts: Mutex<BTreeSet<HostName>>,
+    hosts: parking_lot::Mutex<BTreeSet<HostName>>,
     added: Notify,
 }
 

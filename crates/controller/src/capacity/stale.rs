@@ -12,7 +12,6 @@ use tidewater_ownership::{Change, DiskId, DiskRecord, KeepReason, Retired};
 
 use crate::changes::keep;
 use crate::cluster::Cluster;
-use crate::config::Config;
 use crate::disks::Flaw;
 use crate::store::RegistryUpdate;
 use crate::{clock, disks, standbys};
@@ -62,19 +61,28 @@ pub(super) fn fate(
     }
 }
 
+/// How long a retired copy is kept.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Retention {
+    /// For what a move that was given up has left at its destination.
+    pub abandoned: jiff::SignedDuration,
+    /// For any other copy.
+    pub stale: jiff::SignedDuration,
+}
+
 /// The updates that discard those retired copies of `disks` whose retention has ended, or keep them for an
 /// operator if their owner has never compared them. The disks whose updates
 /// are held back stay in the set, to be looked at again.
 pub(crate) fn expired_copies(
     cluster: &Cluster,
-    config: &Config,
+    retention: Retention,
     disks: &mut BTreeSet<DiskId>,
 ) -> Vec<RegistryUpdate> {
     let now = clock::unix_seconds();
     let is_expired = |retired: &&Retired| {
         let keep = match retired.is_abandoned() {
-            true => config.keep_abandoned,
-            false => config.keep_stale,
+            true => retention.abandoned,
+            false => retention.stale,
         };
         retired.is_expendable() && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
     };

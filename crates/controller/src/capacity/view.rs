@@ -9,8 +9,8 @@ use tidewater_space::Account;
 
 use super::accounts::ledger;
 use crate::cluster::Cluster;
-use crate::controller::Controller;
 use crate::hosts;
+use crate::reading::Reader;
 use tidewater_planner::DriveKey;
 
 fn show(account: Account, room_bytes: u64, provisioned_bytes: u64) -> Space {
@@ -61,9 +61,9 @@ pub(crate) fn drive_spaces(cluster: &Cluster, host: &HostName) -> BTreeMap<Drive
 pub(crate) struct FleetSpace(BTreeMap<&'static str, f64>);
 
 impl FleetSpace {
-    pub(crate) fn measure(controller: &Controller) -> Self {
+    pub(crate) fn measure(reader: &impl Reader) -> Self {
         let mut sums = Self::default();
-        controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
+        reader.read_in_slices(&reader.host_names(), |cluster, hosts| {
             for host in hosts.iter().filter(|host| cluster.is_up(host)) {
                 let space = host_space(cluster, host);
                 for (kind, bytes) in [

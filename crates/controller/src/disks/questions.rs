@@ -21,7 +21,7 @@ const INTERVAL_MIN: Duration = Duration::from_millis(5);
 
 /// The open questions. Decisions add to them while they only read the state, so they have a lock of their own.
 #[derive(Debug, Default)]
-pub(crate) struct Questions {
+pub(crate) struct SoundnessQuestions {
     lists: Mutex<Lists>,
     added: Notify,
 }
@@ -29,14 +29,14 @@ pub(crate) struct Questions {
 #[derive(Debug, Default)]
 struct Lists {
     /// The questions for each host, by the copy there and the one that is to be given up for it.
-    open: HashMap<HostName, BTreeMap<(CopyId, CopyId), Question>>,
+    open: HashMap<HostName, BTreeMap<(CopyId, CopyId), SoundnessQuestion>>,
     /// The hosts that have yet to be told of a question.
     unasked: BTreeSet<HostName>,
 }
 
 /// Whether one copy is sound enough for another to go.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Question {
+pub(super) struct SoundnessQuestion {
     /// When the question arose.
     pub asked_at: Seconds,
     /// The same moment, as the host is told it.
@@ -44,7 +44,7 @@ pub(super) struct Question {
     repeated_at: Seconds,
 }
 
-impl Question {
+impl SoundnessQuestion {
     /// Whether the latest report of `copy` has the findings of an examination that began after this question arose.
     pub(super) fn is_examined(&self, cluster: &Cluster, copy: &CopyLocation) -> bool {
         match cluster.copy_report(copy).and_then(|it| it.examined_for) {
@@ -62,17 +62,17 @@ impl Question {
     }
 }
 
-impl Questions {
+impl SoundnessQuestions {
     /// Returns the open question about these copies, or opens one. A request never takes an earlier one's answer.
     pub(super) fn ask(
         &self,
         cluster: &Cluster,
         survivor: &CopyLocation,
         given_up: CopyId,
-    ) -> Question {
+    ) -> SoundnessQuestion {
         let (lists, key) = (&mut *self.lists.lock(), (survivor.copy, given_up));
         let of_host = lists.open.entry(survivor.host.clone()).or_default();
-        let is_recent = |it: &Question| {
+        let is_recent = |it: &SoundnessQuestion| {
             (cluster.requested_at)
                 .is_none_or(|at| at.clock != it.stamp.clock || at.micros <= it.stamp.micros)
         };
@@ -82,7 +82,7 @@ impl Questions {
             known.repeated_at = cluster.now;
             return *known;
         }
-        let question = Question {
+        let question = SoundnessQuestion {
             asked_at: cluster.now,
             stamp: cluster.fleet.stamp(),
             repeated_at: cluster.now,

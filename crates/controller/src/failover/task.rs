@@ -10,6 +10,7 @@ use crate::cluster::State;
 use crate::controller::Controller;
 use crate::failover;
 use crate::fleet::{FRESH_SECONDS, Seconds, Silence};
+use crate::reading::Reader;
 use crate::store::RegistryUpdate;
 
 /// The time between two steps of a failover. A VM needs three steps, so this adds little to its outage.

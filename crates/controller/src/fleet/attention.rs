@@ -152,7 +152,6 @@ mod tests {
 
     use super::*;
     use crate::cluster::State;
-    use crate::monitoring::events::apply_changes;
 
     fn registration() -> Value {
         json!({"rack": "r", "peer_address": "a:1", "nbd_address": "a:2", "data_directory": "/data"})
@@ -164,7 +163,9 @@ mod tests {
         let (key, entry) = (format!("host/{host}"), entry.to_string());
         let change =
             (state.catalog).apply(&key, is_present.then_some(entry.as_bytes()), Revision(1));
-        apply_changes(state, Vec::from_iter(change));
+        if change.is_some() {
+            (state.fleet).follow_host(&state.catalog, &host.parse().unwrap());
+        }
     }
 
     /// A report that was made just now, by a host which has one standby and owns the disk of another.

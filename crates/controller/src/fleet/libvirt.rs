@@ -76,6 +76,6 @@ impl Fleet {
         let old = self.libvirt.remove(host).map(|it| it.report.prerequisites);
         let new = status.as_ref().map(|it| it.report.prerequisites.clone());
         self.libvirt.extend(status.map(|it| (host.clone(), it)));
-        (self.questions).replace(&old.unwrap_or_default(), &new.unwrap_or_default())
+        (self.prerequisites).replace(&old.unwrap_or_default(), &new.unwrap_or_default())
     }
 }

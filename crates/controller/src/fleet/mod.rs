@@ -31,7 +31,7 @@ pub(crate) use lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, Lag, ReportedPositio
 pub(crate) use libvirt::{LIBVIRT_UP_SECONDS, LibvirtStatus};
 use pace::Pace;
 pub(crate) use previews::Preview;
-pub(crate) use roll_calls::{OpenRollCall, Question, RollCalls};
+pub(crate) use roll_calls::{OpenRollCall, RollCallSubject, RollCalls};
 use tidewater_api::agent::{
     CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, StandbyReport,
     Verified,
@@ -108,7 +108,7 @@ pub(crate) struct Fleet {
     /// When a move to each host was last found to lag.
     lagged_at: HashMap<HostName, Seconds>,
     pub control_plane: crate::hosts::ControlPlane,
-    pub power_off_questions: HashMap<HostName, crate::hosts::control_plane::Question>,
+    pub power_off_questions: HashMap<HostName, crate::hosts::control_plane::PowerOffQuestion>,
     /// The latest inspection of each host that a rollout has had out.
     pub inspections: HashMap<HostName, crate::rollout::Inspection>,
     /// The outlook of each rollout that has not ended, by its id.
@@ -138,7 +138,7 @@ pub(crate) struct Fleet {
     /// What each host's libvirt service has last reported.
     pub libvirt: HashMap<HostName, LibvirtStatus>,
     /// What the domains in those reports need of their destinations.
-    pub questions: crate::placement::Questions,
+    pub prerequisites: crate::placement::Prerequisites,
     /// For each host, the agent that was last refused that name.
     pub refused: HashMap<HostName, RefusedAgent>,
     /// The tasks for those services that requests are waiting for.
@@ -162,7 +162,7 @@ pub(crate) struct Fleet {
     /// What is wrong with the store, once this leader has found that out.
     pub registry_troubles: Option<Vec<String>>,
     /// Whether the last push to each Alertmanager has succeeded.
-    pub pushes_succeed: HashMap<reqwest::Url, bool>,
+    pub pushes_succeed: HashMap<url::Url, bool>,
     pub events: EventLog,
     /// The hosts whose last event says that they are up.
     pub announced_up: BTreeSet<HostName>,
@@ -297,7 +297,7 @@ impl Fleet {
             host_tasks: HashMap::new(),
             cloud: Default::default(),
             libvirt: HashMap::new(),
-            questions: Default::default(),
+            prerequisites: Default::default(),
             refused: HashMap::new(),
             libvirt_tasks: HashMap::new(),
             creation_failures: VecDeque::new(),
@@ -357,7 +357,7 @@ impl Fleet {
         self.elapsed().as_secs_f64()
     }
 
-    #[cfg(test)]
+    /// Moves the clock ahead, so that a test need not wait.
     pub(crate) fn skip_time(&mut self, time: Duration) {
         self.started -= time;
     }
@@ -817,6 +817,21 @@ impl Fleet {
                 self.high_water_marks.remove(&location.copy);
             }
         }
+    }
+
+    /// Notes that the registry's entry for `host` has changed, and forgets a host that has none any more. Returns
+    /// whether that has changed the prerequisites that every libvirt service is asked about.
+    pub(crate) fn follow_host(&mut self, catalog: &Catalog, host: &HostName) -> bool {
+        (self.attention).note_entry(catalog, host, self.hosts.get(host));
+        if catalog.hosts.contains_key(host) {
+            return false;
+        }
+        self.index_guests(host, &Default::default());
+        if let Some(status) = self.hosts.remove(host) {
+            self.roll_calls.remove(host, &status);
+        }
+        self.announced_up.remove(host);
+        self.set_libvirt(host, None)
     }
 
     /// Remembers why `disk` could not be created, for the request that is waiting for it.

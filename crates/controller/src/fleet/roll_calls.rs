@@ -29,7 +29,7 @@ pub(crate) struct RollCalls {
 /// A roll call that has not settled its disk yet, or whose disk still has no owner that can serve.
 #[derive(Debug)]
 pub(crate) struct OpenRollCall {
-    pub question: Question,
+    pub question: RollCallSubject,
     /// Only the reports that were made after this time answer the question.
     pub since: Seconds,
     /// Whether every host that is concerned has answered, or is known to be down.
@@ -42,7 +42,7 @@ pub(crate) struct OpenRollCall {
 
 /// What a roll call is about. When any of it changes, the roll call begins again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Question {
+pub(crate) struct RollCallSubject {
     pub generation: u64,
     /// The revision that last wrote the disk's record.
     pub record: Revision,

@@ -254,7 +254,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Intent> {
         hold: request.hold,
         all_at_once: request.all_at_once,
         give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
-        ..Intent::new(cluster, Wish::Avoid(avoid), Producer::Operator)
+        ..crate::intents::new_intent(cluster, Wish::Avoid(avoid), Producer::Operator)
     })
 }
 

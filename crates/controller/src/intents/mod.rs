@@ -44,6 +44,6 @@ pub(crate) use progress::{blockage, bytes_seeded, is_done, progress};
 pub(crate) use returns::{
     existing_return, order_return, reserve_return, reserved_return, uncordons,
 };
-pub(crate) use storing::{expect, migration, store, withdraw};
+pub(crate) use storing::{date_after_evacuations, expect, migration, new_intent, store, withdraw};
 pub(crate) use tally::Tally;
 pub(crate) use view::{dry_run, evacuation, evacuation_from, unplaced};

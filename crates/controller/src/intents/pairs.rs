@@ -213,7 +213,7 @@ impl World {
     }
 
     fn add_intent(&mut self, id: &str, wish: Wish, edit: impl FnOnce(&mut Intent)) {
-        let mut intent = Intent::new(&self.state.at(0.0), wish, Producer::Operator);
+        let mut intent = crate::intents::new_intent(&self.state.at(0.0), wish, Producer::Operator);
         intent.id = id.to_owned();
         edit(&mut intent);
         self.put(&format!("intent/{id}"), &intent);

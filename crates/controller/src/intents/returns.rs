@@ -101,7 +101,7 @@ pub(crate) fn order_return(
         hold,
         all_at_once: evacuation.all_at_once,
         give_up_seconds: evacuation.give_up_seconds,
-        ..Intent::new(cluster, Wish::Return { of }, Producer::Operator)
+        ..crate::intents::new_intent(cluster, Wish::Return { of }, Producer::Operator)
     };
     let update = expect(cluster, cluster.new_update(), &evacuation.id);
     store(cluster, update, &entry).note(format!("{evacuation} is returned as {id}"))

@@ -11,46 +11,44 @@ use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, HomesEntry, Intent, Producer, RegistryUpdate, Wish};
 
-impl Intent {
-    /// A running intent with a new id.
-    pub(crate) fn new(cluster: &Cluster, wish: Wish, producer: Producer) -> Self {
-        let (catalog, intents) = (cluster.catalog, &cluster.catalog.intents);
-        let started_at = match &wish {
-            Wish::Put(put) => {
-                let moves = (put.group.records(catalog)).flat_map(|it| arrivals(cluster, it.id));
-                now_but_after(moves.map(|it| it.1))
-            }
-            _ => now_but_after(intents.all().filter_map(|it| it.avoid().and(it.ended_at))),
-        };
-        let mut intent = Self {
-            id: new_evacuation_id(),
-            started_at,
-            wish,
-            producer,
-            state: EvacuationState::Running,
-            is_preparing: false,
-            hold: false,
-            all_at_once: false,
-            give_up_seconds: GIVE_UP_SECONDS,
-            ended_at: None,
-            error: None,
-            returned_by: None,
-            bytes_seeded: None,
-        };
-        intent.date_after_evacuations(cluster);
-        intent
-    }
+/// A running intent with a new id.
+pub(crate) fn new_intent(cluster: &Cluster, wish: Wish, producer: Producer) -> Intent {
+    let (catalog, intents) = (cluster.catalog, &cluster.catalog.intents);
+    let started_at = match &wish {
+        Wish::Put(put) => {
+            let moves = (put.group.records(catalog)).flat_map(|it| arrivals(cluster, it.id));
+            now_but_after(moves.map(|it| it.1))
+        }
+        _ => now_but_after(intents.all().filter_map(|it| it.avoid().and(it.ended_at))),
+    };
+    let mut intent = Intent {
+        id: new_evacuation_id(),
+        started_at,
+        wish,
+        producer,
+        state: EvacuationState::Running,
+        is_preparing: false,
+        hold: false,
+        all_at_once: false,
+        give_up_seconds: GIVE_UP_SECONDS,
+        ended_at: None,
+        error: None,
+        returned_by: None,
+        bytes_seeded: None,
+    };
+    crate::intents::date_after_evacuations(&mut intent, cluster);
+    intent
+}
 
-    /// Dates a put after the ended evacuations of all its destinations, whatever the clock says. Whoever gives it
-    /// another destination must call this, or that host may count as not to be filled.
-    pub(crate) fn date_after_evacuations(&mut self, cluster: &Cluster) {
-        let destinations = self.put().into_iter().flat_map(|put| {
-            let homes = put.disks.values().flat_map(|home| home.hosts());
-            put.owner.iter().chain(&put.standby).chain(homes)
-        });
-        let evacuations = destinations.flat_map(|host| cluster.catalog.intents.avoiding(host));
-        self.started_at = after(self.started_at, evacuations.filter_map(|it| it.ended_at));
-    }
+/// Dates a put after the ended evacuations of all its destinations, whatever the clock says. Whoever gives it
+/// another destination must call this, or that host may count as not to be filled.
+pub(crate) fn date_after_evacuations(intent: &mut Intent, cluster: &Cluster) {
+    let destinations = intent.put().into_iter().flat_map(|put| {
+        let homes = put.disks.values().flat_map(|home| home.hosts());
+        put.owner.iter().chain(&put.standby).chain(homes)
+    });
+    let evacuations = destinations.flat_map(|host| cluster.catalog.intents.avoiding(host));
+    intent.started_at = after(intent.started_at, evacuations.filter_map(|it| it.ended_at));
 }
 
 /// Keeps stored times in the order of their events, whatever the clock has done. They tell whether a host was

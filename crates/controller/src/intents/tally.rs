@@ -11,10 +11,10 @@ use super::figures;
 use super::goal::own_move;
 use super::progress::{bytes_seeded_in, hindrances, is_prepared, remaining_in};
 use crate::cluster::Cluster;
-use crate::controller::Controller;
 use crate::fleet::Seconds;
 use crate::moves::{bottleneck, show_move};
-use crate::reading::{ITEMS_PER_HOLD, lengthy};
+use crate::reading::ITEMS_PER_HOLD;
+use crate::reading::Reader;
 use crate::store::{Group, Intent, Versioned};
 use tidewater_planner::{self as planner, Disk, Sites};
 
@@ -62,11 +62,8 @@ impl Tally {
 
     /// Counts in slices, if the intent `id` is active and has too many groups for one. The result holds only for as
     /// long as the intent is at the version that comes with it.
-    pub(crate) fn in_slices(
-        controller: &Controller,
-        id: &str,
-    ) -> Option<(Versioned<Intent>, Self)> {
-        let (intent, mut groups) = controller.read(|cluster| {
+    pub(crate) fn in_slices(reader: &impl Reader, id: &str) -> Option<(Versioned<Intent>, Self)> {
+        let (intent, mut groups) = reader.read(|cluster| {
             let intent = cluster
                 .catalog
                 .intents
@@ -75,12 +72,12 @@ impl Tally {
             let groups = Vec::from_iter(scope(cluster, intent));
             (groups.len() > ITEMS_PER_HOLD).then(|| (intent.clone(), groups))
         })?;
-        let tally = lengthy(groups.len(), || {
+        let tally = reader.lengthy(groups.len(), || {
             // The scope has each host's groups together, so a slice names few hosts.
             let mut seen = BTreeSet::new();
             groups.retain(|group| seen.insert(group.clone()));
             let mut count = Count::new(&intent);
-            controller.read_in_slices(&groups, |cluster, some| count.add(cluster, &intent, some));
+            reader.read_in_slices(&groups, |cluster, some| count.add(cluster, &intent, some));
             count.finish(&intent)
         });
         Some((intent, tally))

@@ -16,6 +16,7 @@ use crate::controller::Controller;
 use crate::events::{event, move_event};
 use crate::fleet::AlertKey;
 use crate::moves;
+use crate::reading::Reader;
 use crate::rollout::{self, RolloutChange};
 use crate::store::{CatalogChange, Failure, HostEntry, VmEntry};
 
@@ -121,18 +122,7 @@ fn apply_host_change(
         wakeups.hosts.extend(neighbours.cloned());
         state.fleet.attention.address_changes += 1;
     }
-    let State { catalog, fleet, .. } = &mut *state;
-    fleet
-        .attention
-        .note_entry(catalog, &name, fleet.hosts.get(&name));
-    if !catalog.hosts.contains_key(&name) {
-        state.fleet.index_guests(&name, &Default::default());
-        if let Some(status) = state.fleet.hosts.remove(&name) {
-            state.fleet.roll_calls.remove(&name, &status);
-        }
-        state.fleet.announced_up.remove(&name);
-        wakeups.every_host |= state.fleet.set_libvirt(&name, None);
-    }
+    wakeups.every_host |= state.fleet.follow_host(&state.catalog, &name);
     wakeups.hosts.insert(name);
 }
 

@@ -50,7 +50,7 @@ pub(crate) fn redirect_vm(cluster: &Cluster, intent: &Intent) -> Option<Registry
     let (mut changed, mut put) = (intent.clone(), put.clone());
     put.owner = Some(to);
     changed.wish = Wish::Put(put);
-    changed.date_after_evacuations(cluster);
+    crate::intents::date_after_evacuations(&mut changed, cluster);
     Some(intents::store(cluster, cluster.new_update(), &changed).note(note))
 }
 

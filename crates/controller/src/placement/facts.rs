@@ -162,7 +162,7 @@ fn machine_needs(cluster: &Cluster, vm: &str, entry: &VmEntry) -> MachineNeeds {
     let mut tie = (domain.tie.clone()).map(|tie| entry.bypass().unwrap_or(tie));
     for id in &domain.prerequisites {
         match report.prerequisites.get(id) {
-            Some(Prerequisite::File(path)) if cluster.fleet.questions.is_asked(*id) => {
+            Some(Prerequisite::File(path)) if cluster.fleet.prerequisites.is_asked(*id) => {
                 let what = format!("{path}, which {vm} uses. Eject that, or copy it there");
                 needs.prerequisites.push((*id, what));
             }

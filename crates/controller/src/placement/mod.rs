@@ -14,7 +14,7 @@ mod settings;
 
 pub(crate) use enforcement::{arrive, broken_rule, check_rules, guard_move, join, refusal};
 pub(crate) use facts::{compute, needs, needs_of_vm, traits, wants};
-pub(crate) use questions::Questions;
+pub(crate) use questions::Prerequisites;
 pub(crate) use sample::{among_sample, for_operator, sample_for_round};
 pub(crate) use settings::{forget_rules, set_labels, set_rules};
 pub(crate) use tidewater_planner::{

@@ -26,7 +26,7 @@ type Listed = BTreeMap<PrerequisiteId, Prerequisite>;
 
 /// The prerequisites in the hosts' latest reports.
 #[derive(Debug, Default)]
-pub(crate) struct Questions {
+pub(crate) struct Prerequisites {
     /// Each prerequisite, and how many hosts have it in their reports.
     all: HashMap<PrerequisiteId, (Prerequisite, usize)>,
     /// Processors first, and then the files that most hosts use.
@@ -34,7 +34,7 @@ pub(crate) struct Questions {
     asked: BTreeSet<PrerequisiteId>,
 }
 
-impl Questions {
+impl Prerequisites {
     /// Notes that a host's report has the `new` prerequisites in place of the `old`. Returns whether that has
     /// changed the questions.
     pub(crate) fn replace(&mut self, old: &Listed, new: &Listed) -> bool {
@@ -101,7 +101,7 @@ impl Controller {
         let _late = timeout(ANSWER_TIMEOUT, join_all(surveys)).await;
         let have_answered = |cluster: &Cluster| {
             cluster.fleet.libvirt.iter().all(|(host, status)| {
-                (status.report.answers.keys()).eq(&cluster.fleet.questions.asked)
+                (status.report.answers.keys()).eq(&cluster.fleet.prerequisites.asked)
                     || !can_examine(cluster, host)
             })
         };
@@ -120,7 +120,7 @@ mod tests {
 
     #[test]
     fn a_file_that_several_hosts_use_is_asked_for_however_many_others_there_are() {
-        let (mut questions, none) = (Questions::default(), Listed::new());
+        let (mut questions, none) = (Prerequisites::default(), Listed::new());
         let (many, common) = (files(0..5000), files([7, 8, 9]));
         questions.replace(&none, &many);
         questions.replace(&none, &common);

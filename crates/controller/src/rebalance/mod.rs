@@ -12,6 +12,7 @@ use crate::changes::new_evacuation_id;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
+use crate::reading::Reader;
 use crate::schedule::Survey;
 use crate::store::{Intent, Producer, Put, Wish};
 use crate::{intents, reconciler};
@@ -23,19 +24,23 @@ struct Plan {
     chosen: tidewater_schedule::Rebalancing,
 }
 
+/// Makes a plan on a thread of its own, since a large fleet's takes long.
+async fn make_plan(controller: &Arc<Controller>) -> ApiResult<Plan> {
+    let controller = Arc::clone(controller);
+    let made = spawn_blocking(move || Plan::make(&controller));
+    made.await.map_err(ApiError::unavailable)
+}
+
 impl Plan {
-    async fn make(controller: &Arc<Controller>) -> ApiResult<Self> {
-        let controller = Arc::clone(controller);
-        let made = spawn_blocking(move || {
-            let survey = Survey::take(&controller, &Default::default(), &Default::default());
-            let chosen = tidewater_schedule::rebalance(survey.fleet.clone(), &survey);
-            Self {
-                id: new_evacuation_id(),
-                survey,
-                chosen,
-            }
-        });
-        made.await.map_err(ApiError::unavailable)
+    /// Surveys the cluster, and chooses the moves.
+    fn make(reader: &impl Reader) -> Self {
+        let survey = Survey::take(reader, &Default::default(), &Default::default());
+        let chosen = tidewater_schedule::rebalance(survey.fleet.clone(), &survey);
+        Self {
+            id: new_evacuation_id(),
+            survey,
+            chosen,
+        }
     }
 
     fn puts(&self) -> impl Iterator<Item = Put> {
@@ -99,7 +104,7 @@ pub(crate) async fn start(
     if let Some(id) = earlier.await? {
         return show(controller, &id).await;
     }
-    let plan = Plan::make(controller).await?;
+    let plan = make_plan(controller).await?;
     let planned = view::planned(controller, &plan);
     if is_dry_run {
         return Ok(planned);
@@ -127,7 +132,7 @@ async fn store(controller: &Controller, caller: &Caller, plan: &Plan) -> ApiResu
     let (puts, mut updates) = (Vec::from_iter(plan.puts()), Vec::new());
     controller.read_in_slices(&puts, |cluster, puts| {
         updates.extend(puts.iter().map(|put| {
-            let intent = Intent::new(
+            let intent = crate::intents::new_intent(
                 cluster,
                 Wish::Put(put.clone()),
                 Producer::Rebalance(plan.id.clone()),

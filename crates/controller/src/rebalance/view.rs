@@ -8,10 +8,10 @@ use tidewater_schedule::Reason;
 use super::Plan;
 use crate::changes::new_move;
 use crate::cluster::Cluster;
-use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 use crate::intents;
 use crate::moves::show_move;
+use crate::reading::Reader;
 use crate::store::{MoveEntry, Producer, Put};
 
 pub(super) fn empty(id: &str) -> Rebalancing {
@@ -54,9 +54,9 @@ fn step(
 }
 
 /// What `plan` would do.
-pub(super) fn planned(controller: &Controller, plan: &Plan) -> Rebalancing {
+pub(super) fn planned(reader: &impl Reader, plan: &Plan) -> Rebalancing {
     let (Plan { survey, chosen, .. }, mut shown) = (plan, empty(&plan.id));
-    controller.read_in_slices(
+    reader.read_in_slices(
         &Vec::from_iter(plan.puts().zip(&chosen.moves)),
         |cluster, puts| {
             for (put, (order, reason)) in puts {

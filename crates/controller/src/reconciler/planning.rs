@@ -16,6 +16,7 @@ use crate::failure::{ApiError, ApiResult};
 use crate::fleet::FRESH_SECONDS;
 use crate::intents::Forecast;
 use crate::placement::sample_for_round;
+use crate::reading::Reader;
 use crate::reading::lengthy;
 use crate::reconciler::bare_sites;
 use crate::standbys::{self, mending};

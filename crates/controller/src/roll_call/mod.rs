@@ -106,8 +106,11 @@ pub(crate) fn is_unborn(copy: &CopyReport) -> bool {
 /// Returns whether a roll call has ended with no trace of the disk, and none has turned up since. Its record then
 /// names a single copy, which does not exist.
 pub(crate) fn has_found_no_copy(cluster: &Cluster, record: &DiskRecord) -> bool {
-    let has_every_drive =
-        || (hosts::drives(cluster, &record.owner.host).iter()).all(|it| it.problem.is_none());
+    let has_every_drive = || {
+        let host = &record.owner.host;
+        (hosts::reported_drives(cluster, host).iter()).all(|it| it.problem.is_none())
+            && hosts::missing_drives(cluster, host).next().is_none()
+    };
     record.has_no_known_owner()
         && record.copies().count() == 1
         && cluster.catalog.is_settled(record)

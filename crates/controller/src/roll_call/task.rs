@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, State};
 use crate::controller::Controller;
 use crate::disks;
 use crate::failure::ApiResult;
-use crate::fleet::{OpenRollCall, Question};
+use crate::fleet::{OpenRollCall, RollCallSubject};
 use crate::roll_call::{self, Absentees, UnprovenRecords};
 use crate::store::{RegistryUpdate, Versioned};
 
@@ -190,7 +190,7 @@ fn continue_or_open(
     earlier: Option<OpenRollCall>,
 ) -> OpenRollCall {
     let owner = cluster.copy_report(&record.owner);
-    let question = Question {
+    let question = RollCallSubject {
         generation: cluster.catalog.mark().generation,
         record: record.version,
         doubt: owner.and_then(|owner| owner.is_in_doubt.then_some(owner.open_id)),

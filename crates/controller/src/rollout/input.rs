@@ -12,8 +12,8 @@ use super::machine::Draft;
 use super::stored::{Source, Stored};
 use super::{facts, puts};
 use crate::cluster::Cluster;
-use crate::controller::Controller;
 use crate::failure::ApiResult;
+use crate::reading::Reader;
 use crate::schedule::{self, Journey, Limits, Roll};
 use crate::store::Group;
 use crate::{clock, hosts};
@@ -24,13 +24,13 @@ const JOURNEYS_PER_HOLD: usize = 2048;
 const HELD_UP_SECONDS_MIN: f64 = 5.0;
 
 /// Reads in slices. A host may move on meanwhile, and that calls for another round.
-pub(super) fn gather(controller: &Controller, source: Source) -> ApiResult<Roll> {
-    let (mut hosts, mut journeys) = (Vec::new(), journeys(controller, source)?);
-    source.read_each_host(controller, |cluster, rollout, host| {
+pub(super) fn gather(reader: &impl Reader, source: Source) -> ApiResult<Roll> {
+    let (mut hosts, mut journeys) = (Vec::new(), journeys(reader, source)?);
+    source.read_each_host(reader, |cluster, rollout, host| {
         hosts.push((host.clone(), stage(cluster, rollout, host)))
     })?;
     let hosts = BTreeMap::from_iter(hosts);
-    source.read(controller, |cluster, rollout| {
+    source.read(reader, |cluster, rollout| {
         for (group, (intent, put)) in puts::of(cluster, rollout) {
             if let Some(journey) = journeys.get_mut(group)
                 && intent.state != EvacuationState::Completed
@@ -61,14 +61,14 @@ pub(super) fn gather(controller: &Controller, source: Source) -> ApiResult<Roll>
     })
 }
 
-fn journeys(controller: &Controller, source: Source) -> ApiResult<BTreeMap<Group, Journey>> {
+fn journeys(reader: &impl Reader, source: Source) -> ApiResult<BTreeMap<Group, Journey>> {
     let mut journeys = Vec::<(Group, Option<Journey>)>::new();
     loop {
         let before = journeys.len();
         let after = journeys
             .last()
             .map_or(Unbounded, |(group, _)| Excluded(group.clone()));
-        source.read(controller, |_, rollout| {
+        source.read(reader, |_, rollout| {
             let slice = rollout
                 .parts
                 .journeys

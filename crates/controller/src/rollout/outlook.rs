@@ -10,10 +10,10 @@ use super::entries::Stage;
 use super::stored::{Source, Stored};
 use super::{facts, puts};
 use crate::cluster::Cluster;
-use crate::controller::Controller;
 use crate::failure::ApiResult;
 use crate::fleet::Seconds;
 use crate::hosts::Obstacle;
+use crate::reading::Reader;
 use crate::schedule::{Forecast, Next};
 use crate::{clock, hosts};
 
@@ -42,58 +42,58 @@ pub(super) struct Hindrance {
     stage: Stage,
 }
 
-impl Outlook {
-    /// Adds what only the reports show to what the scheduler has found.
-    pub(super) fn new(controller: &Controller, source: Source, next: Next) -> ApiResult<Self> {
-        let (mut foreseen, mut hindrances) = (next.blocked, BTreeMap::new());
-        foreseen.extend(source.read(controller, puts::hindrances)?);
-        source.read_each_host(controller, |cluster, rollout, host| {
-            let stage = rollout.turn(host).stage;
-            let held = held_move(cluster, rollout, host);
-            let foreseen = foreseen
-                .remove(host)
-                .filter(|_| held.is_none())
-                .filter(|_| Stage::ENDED.contains(&stage) || cluster.is_up(host));
-            // Once every host has had its turn, nothing that the scheduler expects will end a wait.
-            let is_last = rollout.hosts_left() == 0;
-            let is_unforeseen = foreseen.is_none() || is_last;
-            let foreseen = foreseen.map(|why| match is_last {
-                true => format!(
-                    "{why}. `tidewater rollout cancel {}` leaves it where it is",
-                    rollout.id()
-                ),
-                false => why,
-            });
-            if let Some(why) = foreseen
-                .or(held)
-                .or_else(|| trouble(cluster, rollout, host))
-            {
-                let earlier = cluster
-                    .fleet
-                    .rollouts
-                    .get(rollout.id())
-                    .and_then(|it| it.hindrances.get(host));
-                let since = earlier
-                    .filter(|it| it.stage == stage)
-                    .map_or(cluster.now, |it| it.since);
-                hindrances.insert(
-                    host.clone(),
-                    Hindrance {
-                        why,
-                        since,
-                        is_unforeseen,
-                        stage,
-                    },
-                );
-            }
-        })?;
-        Ok(Self {
-            at: Timestamp::now(),
-            forecast: next.forecast,
-            hindrances,
-        })
-    }
+/// Adds what only the reports show to what the scheduler has found.
+pub(super) fn outlook(reader: &impl Reader, source: Source, next: Next) -> ApiResult<Outlook> {
+    let (mut foreseen, mut hindrances) = (next.blocked, BTreeMap::new());
+    foreseen.extend(source.read(reader, puts::hindrances)?);
+    source.read_each_host(reader, |cluster, rollout, host| {
+        let stage = rollout.turn(host).stage;
+        let held = held_move(cluster, rollout, host);
+        let foreseen = foreseen
+            .remove(host)
+            .filter(|_| held.is_none())
+            .filter(|_| Stage::ENDED.contains(&stage) || cluster.is_up(host));
+        // Once every host has had its turn, nothing that the scheduler expects will end a wait.
+        let is_last = rollout.hosts_left() == 0;
+        let is_unforeseen = foreseen.is_none() || is_last;
+        let foreseen = foreseen.map(|why| match is_last {
+            true => format!(
+                "{why}. `tidewater rollout cancel {}` leaves it where it is",
+                rollout.id()
+            ),
+            false => why,
+        });
+        if let Some(why) = foreseen
+            .or(held)
+            .or_else(|| trouble(cluster, rollout, host))
+        {
+            let earlier = cluster
+                .fleet
+                .rollouts
+                .get(rollout.id())
+                .and_then(|it| it.hindrances.get(host));
+            let since = earlier
+                .filter(|it| it.stage == stage)
+                .map_or(cluster.now, |it| it.since);
+            hindrances.insert(
+                host.clone(),
+                Hindrance {
+                    why,
+                    since,
+                    is_unforeseen,
+                    stage,
+                },
+            );
+        }
+    })?;
+    Ok(Outlook {
+        at: Timestamp::now(),
+        forecast: next.forecast,
+        hindrances,
+    })
+}
 
+impl Outlook {
     /// What holds `host` up, unless it has moved on since, or has waited only for a moment.
     pub(super) fn hindrance(
         &self,

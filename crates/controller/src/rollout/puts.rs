@@ -145,7 +145,13 @@ pub(super) fn order(
                 leaves_machine: false,
                 rank: first_rank + rank as u64,
             };
-            let new = || Intent::new(cluster, Wish::Put(put), Producer::Rollout(id.to_owned()));
+            let new = || {
+                crate::intents::new_intent(
+                    cluster,
+                    Wish::Put(put),
+                    Producer::Rollout(id.to_owned()),
+                )
+            };
             (earlier.cloned().unwrap_or_else(new), journey)
         });
         *latest = journey;
@@ -154,7 +160,7 @@ pub(super) fn order(
             (Wish::Put(put), Role::Standby) => put.standby = Some(to.clone()),
             _ => unreachable!("only intents for groups are looked up"),
         }
-        intent.date_after_evacuations(cluster);
+        crate::intents::date_after_evacuations(intent, cluster);
     }
     changed.first_key_value()?;
     let store = |update, (group, (intent, journey)): (_, (_, &Journey))| {

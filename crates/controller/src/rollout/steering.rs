@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::entries::{RolloutEntry, Roster, Stage};
 use super::machine::{Draft, TURNS_PER_STEP_MAX};
-use super::outlook::Outlook;
+use super::outlook::outlook;
 use super::stored::{Parts, Source, Stored};
 use super::task::commit;
 use super::{input, puts, strays, update, view};
@@ -31,7 +31,7 @@ pub(crate) async fn dry_run(
         ..input::gather(controller, source)?
     };
     let next = Scheduler::default().next(controller, &Arc::new(roll)).await;
-    let outlook = Outlook::new(controller, source, next)?;
+    let outlook = outlook(controller, source, next)?;
     Ok(Rollout {
         dry_run: true,
         ..view::whole(controller, source, Some(&outlook))?
@@ -104,7 +104,7 @@ pub(super) async fn steer(
     })
     .await?;
     let began = Instant::now();
-    let outlook = Arc::new(Outlook::new(controller, source, next)?);
+    let outlook = Arc::new(outlook(controller, source, next)?);
     let work = work + began.elapsed();
     let State { catalog, fleet, .. } = &mut *controller.state.write();
     fleet.rollouts.insert(id.to_owned(), outlook);

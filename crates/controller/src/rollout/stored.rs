@@ -11,9 +11,9 @@ use tidewater_registry::Revision;
 
 use super::entries::{JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn};
 use crate::cluster::Cluster;
-use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 use crate::reading::ITEMS_PER_HOLD;
+use crate::reading::Reader;
 use crate::store::Group;
 use crate::store::{Entry, KeyChange, Versioned, decode_change as decode};
 
@@ -296,26 +296,26 @@ pub(super) enum Source<'a> {
 impl Source<'_> {
     pub(super) fn read<T>(
         self,
-        controller: &Controller,
+        reader: &impl Reader,
         look: impl FnOnce(&Cluster, Stored) -> T,
     ) -> ApiResult<T> {
-        controller.read(|cluster| match self {
+        reader.read(|cluster| match self {
             Self::Id(id) => Ok(look(cluster, cluster.catalog.rollouts.get(id)?)),
             Self::Proposed(rollout) => Ok(look(cluster, rollout)),
         })
     }
 
-    /// Calls `look` for each of the rollout's hosts, as [`Controller::read_in_slices`] would.
+    /// Calls `look` for each of the rollout's hosts, as [`Reader::read_in_slices`] would.
     pub(super) fn read_each_host(
         self,
-        controller: &Controller,
+        reader: &impl Reader,
         mut look: impl FnMut(&Cluster, Stored, &HostName),
     ) -> ApiResult<()> {
-        let roster = self.read(controller, |_, rollout| Arc::clone(&rollout.parts.roster))?;
+        let roster = self.read(reader, |_, rollout| Arc::clone(&rollout.parts.roster))?;
         Vec::from_iter(roster.iter())
             .chunks(ITEMS_PER_HOLD)
             .try_for_each(|hosts| {
-                self.read(controller, |cluster, rollout| {
+                self.read(reader, |cluster, rollout| {
                     hosts.iter().for_each(|host| look(cluster, rollout, host))
                 })
             })

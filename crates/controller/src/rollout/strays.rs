@@ -14,7 +14,7 @@ use super::stored::Stored;
 use super::update;
 use crate::cluster::Cluster;
 use crate::intents;
-use crate::store::{Group, Home, Intent, Producer, Put, RegistryUpdate, Wish};
+use crate::store::{Group, Home, Producer, Put, RegistryUpdate, Wish};
 
 /// The [`JourneyEntry::disks`] of a group that is about to be moved.
 pub(super) fn note(
@@ -73,7 +73,7 @@ pub(super) fn send_home(cluster: &Cluster, rollout: Stored) -> Option<RegistryUp
                 disks: note(cluster, rollout, &group),
                 is_over: true,
             };
-            let intent = Intent::new(
+            let intent = crate::intents::new_intent(
                 cluster,
                 Wish::Put(put),
                 Producer::Rollout(rollout.id().to_owned()),

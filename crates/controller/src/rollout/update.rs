@@ -13,7 +13,7 @@ use super::stored::Stored;
 use crate::cluster::Cluster;
 use crate::hosts::Hold;
 use crate::intents;
-use crate::store::{Avoid, Intent, Producer, RegistryUpdate, Wish};
+use crate::store::{Avoid, Producer, RegistryUpdate, Wish};
 use crate::{clock, hosts};
 
 /// An empty update, which commits only if no rollout has changed since.
@@ -77,7 +77,11 @@ fn close_or_open(
                 is_directed: true,
                 ..Avoid::default()
             });
-            let mut intent = Intent::new(cluster, wish, Producer::Rollout(rollout.id().to_owned()));
+            let mut intent = crate::intents::new_intent(
+                cluster,
+                wish,
+                Producer::Rollout(rollout.id().to_owned()),
+            );
             intent.id = id;
             intents::store(cluster, update, &intent)
         }

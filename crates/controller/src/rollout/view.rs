@@ -13,15 +13,15 @@ use super::outlook::Outlook;
 use super::stored::{Source, Stored};
 use super::{facts, puts};
 use crate::cluster::Cluster;
-use crate::controller::Controller;
 use crate::failure::ApiResult;
+use crate::reading::Reader;
 
 /// A stored rollout. The `brief` form has only the hosts that are out, have failed or are blocked.
-pub(crate) fn show(controller: &Controller, id: &str, brief: bool) -> ApiResult<Rollout> {
-    let outlook = controller.read_briefly(|cluster| cluster.fleet.rollouts.get(id).cloned());
+pub(crate) fn show(reader: &impl Reader, id: &str, brief: bool) -> ApiResult<Rollout> {
+    let outlook = reader.read_briefly(|cluster| cluster.fleet.rollouts.get(id).cloned());
     match brief {
-        true => Source::Id(id).read(controller, summary),
-        false => whole(controller, Source::Id(id), outlook.as_deref()),
+        true => Source::Id(id).read(reader, summary),
+        false => whole(reader, Source::Id(id), outlook.as_deref()),
     }
 }
 
@@ -36,11 +36,11 @@ pub(crate) fn summary(cluster: &Cluster, rollout: Stored) -> Rollout {
 
 /// All turns are read at one instant, so that the answer never seems to break a limit. The rest takes no lock.
 pub(super) fn whole(
-    controller: &Controller,
+    reader: &impl Reader,
     source: Source,
     outlook: Option<&Outlook>,
 ) -> ApiResult<Rollout> {
-    let (mut shown, roster, windows, turns) = source.read(controller, |cluster, rollout| {
+    let (mut shown, roster, windows, turns) = source.read(reader, |cluster, rollout| {
         let turns = rollout
             .parts
             .turns

@@ -9,8 +9,8 @@ use super::Journey;
 use super::groups::GroupFacts;
 use crate::capacity;
 use crate::cluster::Cluster;
-use crate::controller::Controller;
 use crate::placement::{self, Compute, Traits};
+use crate::reading::Reader;
 use crate::store::Group;
 use tidewater_planner::{ASSUMED_UPLINK, Ledger};
 
@@ -64,11 +64,11 @@ pub(super) fn signed(bytes: u64) -> i64 {
 
 impl Survey {
     pub(crate) fn take(
-        controller: &Controller,
+        reader: &impl Reader,
         stages: &BTreeMap<HostName, Stage>,
         journeys: &BTreeMap<Group, Journey>,
     ) -> Self {
-        let names = &controller.host_names();
+        let names = &reader.host_names();
         let context = Context {
             names,
             stages,
@@ -76,14 +76,14 @@ impl Survey {
         };
         let mut this = Self::default();
         // The hosts are read last, so that the room of a move which begins meanwhile is not given away again.
-        controller.read_in_slices(&all_groups(controller, names), |cluster, keys| {
+        reader.read_in_slices(&all_groups(reader, names), |cluster, keys| {
             for (group, facts) in keys.iter().filter_map(|key| context.group(cluster, key)) {
                 this.fleet.groups.push(group);
                 this.groups.push(facts);
             }
         });
         let (mut racks, mut ledgers) = (BTreeMap::new(), Vec::new());
-        controller.read_in_slices(names, |cluster, names| {
+        reader.read_in_slices(names, |cluster, names| {
             for name in names {
                 ledgers.push(this.add_host(cluster, name, context.stage(name), &mut racks));
             }
@@ -194,9 +194,9 @@ impl Survey {
 }
 
 /// Every group that has a disk on one of `hosts`, in order.
-fn all_groups(controller: &Controller, hosts: &[HostName]) -> Vec<Group> {
+fn all_groups(reader: &impl Reader, hosts: &[HostName]) -> Vec<Group> {
     let mut groups = Vec::new();
-    controller.read_in_slices(hosts, |cluster, hosts| {
+    reader.read_in_slices(hosts, |cluster, hosts| {
         for host in hosts {
             let owned = cluster
                 .catalog

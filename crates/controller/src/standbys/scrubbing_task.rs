@@ -12,6 +12,7 @@ use super::scrubbing::{self, Candidate};
 use crate::controller::Controller;
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::reading::Cursor;
+use crate::reading::Reader;
 use crate::store::RegistryUpdate;
 
 /// The length of a slice. With 2,000 hosts that all scrub, the registry gets seven writes a second.

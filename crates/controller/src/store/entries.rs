@@ -29,6 +29,8 @@ use super::evacuations::EvacuationEntry;
 use super::homes::HomesEntry;
 use super::intents::Intent;
 use super::machines::VmEntry;
+use crate::hosts::control_plane::PowerOffQuestion;
+use crate::rollout::Baseline;
 use crate::rollout::{JourneyEntry, RolloutEntry, Roster, Sequence, Turn};
 
 /// Every transaction writes this key. Its version is therefore the revision that a controller's
@@ -248,7 +250,7 @@ pub(crate) struct HostEntry {
     pub is_cordoned_for_patch: bool,
     /// What the host had before the patch for which it is held.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub before_patch: Option<crate::rollout::Baseline>,
+    pub before_patch: Option<Baseline>,
     /// The drives that take no new copies, although the host does.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub cordoned_drives: BTreeSet<tidewater_ownership::DriveId>,
@@ -256,7 +258,7 @@ pub(crate) struct HostEntry {
     pub labels: tidewater_api::Labels,
     /// The last question to which it was called safe to power off, if it runs a controller or a member of etcd.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub called_safe: Option<crate::hosts::control_plane::Question>,
+    pub called_safe: Option<PowerOffQuestion>,
     /// Whether the host had a guest when it was last heard. It is noted only if [`HostEntry::notes_guests`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_guests: bool,

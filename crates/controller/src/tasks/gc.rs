@@ -18,6 +18,7 @@ use crate::cluster::{Cluster, State};
 use crate::controller::Controller;
 use crate::fleet::FRESH_SECONDS;
 use crate::reading::Cursor;
+use crate::reading::Reader;
 use crate::store::{
     Entry, FailoverEntry, HighWaterMarksEntry, HomesEntry, Intent, MoveEntry, RegistryUpdate,
     RequestEntry, ScrubEntry, Tombstone,
@@ -54,7 +55,10 @@ pub(super) async fn run(controller: &Controller) {
             }
             updates.extend(capacity::expired_copies(
                 cluster,
-                &controller.config,
+                capacity::Retention {
+                    abandoned: controller.config.keep_abandoned,
+                    stale: controller.config.keep_stale,
+                },
                 &mut expiring,
             ));
             if tick.is_multiple_of(TICKS_PER_PRUNING) {

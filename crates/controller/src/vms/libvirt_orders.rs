@@ -25,7 +25,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         runs: runs(cluster, host),
         latest: latest(cluster, host),
         last_written: last_written(cluster, host),
-        questions: cluster.fleet.questions.asked(),
+        questions: cluster.fleet.prerequisites.asked(),
         ..Orders::default()
     };
     for (vm, entry) in cluster.catalog.machines.of_libvirt(host) {

@@ -191,7 +191,7 @@ fn new_move(cluster: &Cluster, vm: &str, to: &HostName, leaves_machine: bool) ->
         leaves_machine,
         rank: 0,
     };
-    Intent::new(cluster, Wish::Put(put), Producer::Operator)
+    crate::intents::new_intent(cluster, Wish::Put(put), Producer::Operator)
 }
 
 fn moves_only_disks(intent: &Intent) -> bool {

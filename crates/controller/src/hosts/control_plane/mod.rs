@@ -360,39 +360,43 @@ fn is_asked_about(cluster: &Cluster, host: &HostName) -> bool {
 
 /// That somebody has asked whether one host is safe to power off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Question {
+pub(crate) struct PowerOffQuestion {
     at: Timestamp,
     incarnation: u64,
     is_cordoned: bool,
 }
 
-impl Question {
+impl PowerOffQuestion {
     /// How long the asker has to power the host off. It is a judgement of how long a patch takes to install.
     const LIFETIME: SignedDuration = SignedDuration::from_mins(10);
     /// How often an answer that is given again and again is stored anew.
     const RENEWAL: SignedDuration = SignedDuration::from_mins(1);
+}
 
-    /// The question that is asked about `host` now, if that host has a seat.
-    pub(crate) fn about(cluster: &Cluster, host: &HostName) -> Option<Self> {
-        cluster.fleet.control_plane.has_seat(host).then_some(Self {
+/// The question that is asked about `host` now, if that host has a seat.
+pub(crate) fn question_about(cluster: &Cluster, host: &HostName) -> Option<PowerOffQuestion> {
+    cluster
+        .fleet
+        .control_plane
+        .has_seat(host)
+        .then_some(PowerOffQuestion {
             at: Timestamp::now(),
             incarnation: cluster.host_status(host)?.incarnation,
             is_cordoned: cluster.catalog.hosts.get(host)?.cordoned,
         })
-    }
 }
 
-fn answered<'a>(cluster: &Cluster<'a>, host: &HostName) -> Option<&'a Question> {
+fn answered<'a>(cluster: &Cluster<'a>, host: &HostName) -> Option<&'a PowerOffQuestion> {
     cluster.catalog.hosts.get(host)?.called_safe.as_ref()
 }
 
 /// The update that must be stored before `host` is called safe, if one must.
 pub(crate) fn note_answer(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate> {
     let (question, entry) = (
-        Question::about(cluster, host)?,
+        question_about(cluster, host)?,
         cluster.catalog.hosts.get(host)?,
     );
-    let recent = answered(cluster, host).filter(|it| clock::age(it.at) < Question::RENEWAL);
+    let recent = answered(cluster, host).filter(|it| clock::age(it.at) < PowerOffQuestion::RENEWAL);
     let is_due = cluster.fleet.control_plane.rests_on(host).is_none()
         && counts(cluster, host, Some(&question))
         && !counts(cluster, host, recent);
@@ -404,7 +408,7 @@ pub(crate) fn note_answer(cluster: &Cluster, host: &HostName) -> Option<Registry
 }
 
 /// Whether a question that was `asked` about `host` still counts. A rollout that has patched the host since has ended it.
-fn counts(cluster: &Cluster, host: &HostName, asked: Option<&Question>) -> bool {
+fn counts(cluster: &Cluster, host: &HostName, asked: Option<&PowerOffQuestion>) -> bool {
     let is_patched_since = |at| {
         let mut turns = cluster.catalog.rollouts.all().map(|it| it.turn(host));
         turns.any(|it| it.stage == Stage::Done && it.times.ended_at > Some(at))
@@ -412,7 +416,7 @@ fn counts(cluster: &Cluster, host: &HostName, asked: Option<&Question>) -> bool 
     asked
         .zip(cluster.catalog.hosts.get(host))
         .is_some_and(|(then, entry)| {
-            clock::age(then.at) < Question::LIFETIME
+            clock::age(then.at) < PowerOffQuestion::LIFETIME
                 && (cluster.host_status(host)).is_none_or(|it| it.incarnation == then.incarnation)
                 && (entry.cordoned || !then.is_cordoned)
                 && !is_patched_since(then.at)

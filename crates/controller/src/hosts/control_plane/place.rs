@@ -39,26 +39,26 @@ pub(super) enum Evidence {
     MayHave,
 }
 
-impl Place {
-    /// The place of `address`, which `is_own` if it is the leader's. It was the `last` one at the survey before.
-    pub(super) async fn find(address: &str, is_own: bool, last: Option<&Self>) -> Self {
-        let name = machine_of(address).to_ascii_lowercase();
-        if EVERY_MACHINES.contains(&name.as_str()) {
-            return Self::default();
-        }
-        let addresses = match timeout(LOOKUP_TIMEOUT, lookup_host((name.clone(), 0))).await {
-            Ok(Ok(found)) => found.map(|it| it.ip().to_canonical()).collect(),
-            _ => last.map(|it| it.addresses.clone()).unwrap_or_default(),
-        };
-        let is_here = name.parse::<IpAddr>().is_err()
-            && (is_own || BTreeSet::iter(&addresses).any(IpAddr::is_loopback));
-        Self {
-            name,
-            addresses,
-            boot: is_here.then(this_boot),
-        }
+/// The place of `address`, which `is_own` if it is the leader's. It was the `last` one at the survey before.
+pub(super) async fn find_place(address: &str, is_own: bool, last: Option<&Place>) -> Place {
+    let name = machine_of(address).to_ascii_lowercase();
+    if EVERY_MACHINES.contains(&name.as_str()) {
+        return Place::default();
     }
+    let addresses = match timeout(LOOKUP_TIMEOUT, lookup_host((name.clone(), 0))).await {
+        Ok(Ok(found)) => found.map(|it| it.ip().to_canonical()).collect(),
+        _ => last.map(|it| it.addresses.clone()).unwrap_or_default(),
+    };
+    let is_here = name.parse::<IpAddr>().is_err()
+        && (is_own || BTreeSet::iter(&addresses).any(IpAddr::is_loopback));
+    Place {
+        name,
+        addresses,
+        boot: is_here.then(this_boot),
+    }
+}
 
+impl Place {
     pub(super) fn evidence(&self, cluster: &Cluster, host: &HostName) -> Option<Evidence> {
         let entry = cluster
             .catalog

@@ -8,10 +8,11 @@ use tidewater_api::wire::{base_url, http_client_with};
 use tidewater_ownership::HostName;
 use tokio::time::{sleep, timeout};
 
-use super::place::{Evidence, Place, boot_of};
+use super::place::{Evidence, Place, boot_of, find_place};
 use super::{ControlPlane, Seat, Service, could_go, rank};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
+use crate::reading::Reader;
 
 /// The time between two surveys, and that while a rollout has a host with a seat out. Both are judgements.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +32,7 @@ pub(crate) async fn run(controller: &Controller) {
             .read_briefly(|it| (it.fleet.stamp().clock, it.fleet.attention.address_changes));
         let services = services(controller);
         let found = services.iter().map(|(_, address)| async {
-            let place = Place::find(address, *address == controller.address, places.get(address));
+            let place = find_place(address, *address == controller.address, places.get(address));
             (address.clone(), place.await)
         });
         places = BTreeMap::from_iter(join_all(found).await);

@@ -13,6 +13,7 @@ use super::watchlist::{self, Watchlist};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::monitoring;
+use crate::reading::Reader;
 
 /// How often the alerts are checked. It is a judgement: a tenth of the lag at which a standby's
 /// alert fires.
