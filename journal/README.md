@@ -81,6 +81,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [precedence](precedence.md) | which order steers a disk that several want, and when a move gives way |
 | [returns](returns.md) | the new owner records what changes, so that a return need not compare hashes |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
+| [controller-crates](controller-crates.md) | the planner, the cluster, the policy and the controller as crates, and the layers within |
 | [controller-cost](controller-cost.md) | alerts, grants, roll calls and placement follow what changes; what an order of 6,000 moves costs |
 | [busy-leader](busy-leader.md) | a leader keeps its lease, and hosts join and get their orders, while it is overloaded |
 | [scale](scale.md) | what gave way on the road to 2,000 hosts, and then to 10,000 |

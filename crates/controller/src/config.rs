@@ -5,10 +5,9 @@ use std::str::FromStr;
 
 use jiff::SignedDuration;
 use tidewater_api::units::{BadQuantity, parse_rate, parse_time_with_units};
+use tidewater_cluster::Overcommit;
+use tidewater_cluster::fleet::UP_SECONDS;
 use tidewater_space::FillMax;
-
-use crate::capacity::Overcommit;
-use crate::fleet::UP_SECONDS;
 
 /// The options of `tidewater controller`.
 #[derive(Clone, Debug, clap::Args)]

@@ -17,31 +17,31 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::Disk;
 use tidewater_api::agent::RegistryMark;
+use tidewater_cluster::fleet::UP_SECONDS;
+use tidewater_cluster::store::{Generation, Incompatible, RegistryUpdate, RequestEntry};
+use tidewater_cluster::{ANSWER_SECONDS, ApiError, ApiResult, Cluster, Policy, State};
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName, MoveId};
+use tidewater_policy::events::Order;
+use tidewater_policy::facts::moves::{have_sources_reported, is_move_reported};
+use tidewater_policy::facts::standbys;
+use tidewater_policy::moves::{self, LAST_REPORT_TIMEOUT};
+use tidewater_policy::views;
 use tidewater_registry::Revision;
 use tidewater_transport::{Identity, Security};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::{Cluster, State};
+use crate::agenda::Agenda;
 use crate::config::Config;
-use crate::events::Order;
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::UP_SECONDS;
 use crate::followers::{Followers, StrandedHosts};
 use crate::inbox::Inbox;
-use crate::moves::{self, LAST_REPORT_TIMEOUT};
 use crate::order_watchers::{OrderWatchers, Subscription};
-use crate::reconciler::Agenda;
 use crate::relay::Relay;
 use crate::shared_check::SharedCheck;
 use crate::state_lock::StateLock;
-use crate::store::{
-    COMMITS_AT_ONCE, Generation, Incompatible, RegistryUpdate, RequestEntry, Store,
-};
+use crate::store::{COMMITS_AT_ONCE, Store};
 use crate::tries::Tries;
 use crate::verifications::Verifications;
-use crate::{disks, standbys};
 
 /// How long a request waits for the catalog to catch up with the registry before its client is told
 /// to try again. The value is a judgement, and was not measured.
@@ -114,9 +114,9 @@ pub(crate) struct Controller {
     /// Held for a check of the alerts, so that an older result never overwrites a newer one. It counts them.
     pub alerting: Mutex<usize>,
     pub inbox: Inbox,
-    pub may_lack_space: crate::capacity::reclaiming::Suspects,
+    pub may_lack_space: crate::signals::Suspects,
     pub tries: Tries,
-    pub rollouts: crate::rollout::Signals,
+    pub rollouts: crate::signals::Signals,
     pub verifications: Verifications,
     /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
     /// starts, and the limit leaves the registry room for handoffs and operators' requests.
@@ -213,7 +213,7 @@ impl Controller {
             security.is_tls(),
             config.waive_after,
             config.replace_standby_after.0,
-            crate::capacity::Policy {
+            Policy {
                 fill_max: config.fill_max,
                 overcommit_max: config.overcommit_max,
             },
@@ -570,7 +570,7 @@ impl Controller {
             (cluster.moves_under_way()).all(|(record, _)| has_figures(cluster, record))
         })
         .await;
-        self.await_reports(moves::have_sources_reported).await;
+        self.await_reports(have_sources_reported).await;
     }
 
     /// Gives the source of move `id` time to tell a new leader what the move has sent.
@@ -581,7 +581,7 @@ impl Controller {
                 .moves
                 .get(&id)
                 .and_then(|entry| cluster.under_way(entry));
-            under_way.is_none_or(|(record, _)| moves::is_move_reported(cluster, record))
+            under_way.is_none_or(|(record, _)| is_move_reported(cluster, record))
         })
         .await;
     }
@@ -591,7 +591,7 @@ impl Controller {
     pub(crate) async fn disk_after_role_change(&self, name: &DiskName) -> ApiResult<Disk> {
         let show = |cluster: &Cluster| match cluster.record(name) {
             Ok(record) if standbys::awaits_successor(cluster, record) => None,
-            found => Some(found.map(|record| disks::disk(cluster, record))),
+            found => Some(found.map(|record| views::disk(cluster, record))),
         };
         match self.read_briefly(show) {
             Some(shown) => shown,
@@ -642,7 +642,7 @@ impl Controller {
 /// `began` then, has waited for longer than any one answer takes.
 pub(crate) async fn pause_for_answer(began: Instant, why: &str) -> ApiResult<()> {
     let waited = began.elapsed();
-    if waited.as_secs_f64() > disks::ANSWER_SECONDS + UP_SECONDS {
+    if waited.as_secs_f64() > ANSWER_SECONDS + UP_SECONDS {
         return Err(ApiError::unavailable(why));
     }
     sleep((waited / 8).clamp(LOOK_INTERVAL / 4, 10 * LOOK_INTERVAL)).await;
@@ -664,5 +664,5 @@ fn none_left<T>(
 
 /// Whether this leader has had the reports that show the disk's owner, lag and progress.
 fn has_figures(cluster: &Cluster, record: &DiskRecord) -> bool {
-    standbys::is_lag_reported(cluster, record) && moves::is_move_reported(cluster, record)
+    standbys::is_lag_reported(cluster, record) && is_move_reported(cluster, record)
 }

@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use tidewater_api::AlertKind;
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_policy::firing::Firing;
 use tidewater_registry::Inspection;
 use tidewater_transport::authority::CONTROLLERS_NAME;
 use tidewater_version::Version;
 
-use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::failure::{ApiError, ApiResult};
-use crate::monitoring::Firing;
 
 /// How often etcd's members are inspected, which costs a handshake with each. It is a judgement.
 const INTERVAL: Duration = Duration::from_secs(5);

@@ -2,11 +2,11 @@
 //! and its result in a report. Tasks are soft state, so a new leader knows none.
 
 use tidewater_api::agent::{HostTask, Verified};
+use tidewater_cluster::Cluster;
+use tidewater_cluster::fleet::PendingHostTask;
 use tidewater_ownership::HostName;
 
-use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::fleet::PendingHostTask;
 
 /// Bounds the size of a host's orders. The number is a judgement.
 pub(crate) const TASKS_PER_HOST_MAX: usize = 64;

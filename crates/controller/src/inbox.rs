@@ -5,11 +5,10 @@ use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use tidewater_api::agent::{Receipt, Report};
+use tidewater_cluster::fleet::Preview;
+use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_ownership::HostName;
 use tokio::sync::{Notify, oneshot};
-
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::Preview;
 
 /// The most reports that may wait. This is three times the 10,000 hosts that the controller was
 /// tested with, so it only bounds memory.

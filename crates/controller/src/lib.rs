@@ -1,79 +1,55 @@
-//! The controller: the HTTP API, placement, admission of moves, and alerts. No disk data passes
-//! through it.
+//! The controller's process: the HTTP API, the election, the commits and the timers. No disk data passes through it.
+//!
+//! Invariant: every write to the registry is conditional on the entries that it was decided from. So any controller may stop
+//! at any moment, and a leader that has been replaced without knowing it does no harm.
+//!
+//! Suppose that an operator starts a move. A handler in `http` gives `Controller::decide` a function from
+//! [`tidewater_policy`]. That is called with a [`tidewater_cluster::Cluster`], and returns an update. If another controller
+//! has changed the disk meanwhile, the commit conflicts, and the function is called again with the newer state.
 //!
 //! Several controllers can share one registry. All of them serve requests, and the elected *leader*
 //! also receives the hosts' reports and runs the background tasks.
 //!
-//! These modules hold the state:
-//!
-//! - `store` reads and writes the registry's entries, and caches them in the *catalog*.
-//! - `fleet` is soft state: what the hosts have reported to the leader.
-//! - `cluster` joins the two into a read-only view at one instant.
 //! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
-//!
-//! Each subject has a folder: `disks`, `hosts`, `moves`, `standbys`, `vms`, `failover`, `roll_call`, `rollout`, `upgrades`,
-//! `placement`, `health`, `events` and `monitoring`. In a folder, `state` derives facts, `view` builds responses, and the other files decide.
-//! `intents` says where copies should be, and `reconciler` brings them there with the hosts and links that
-//! [`tidewater_planner`] allots. `tasks` starts the background work, and `http` acts on request.
-//!
-//! A function that takes a `Cluster` does no I/O. Every write to the registry is conditional on the entries that it
-//! was decided from, so a decision that has become outdated fails with a conflict.
+//! - `store` reads and writes the registry.
+//! - `http` acts on request.
+//! - `tasks` has the background loops. Those of the `reconciler` and of each `rollout` have folders of their own.
 
-mod capacity;
-mod changes;
-mod checks;
-mod clock;
-mod cluster;
+mod agenda;
 mod config;
 mod controller;
-mod disks;
-mod domains;
-mod events;
 mod exposure;
-mod failover;
-mod failure;
-mod fleet;
 mod followers;
-mod health;
 mod host_tasks;
-mod hosts;
 mod http;
 mod inbox;
-mod intents;
 mod libvirt;
-mod monitoring;
-mod moves;
-mod nova;
 mod order_watchers;
-mod placement;
 mod postdated;
 mod reading;
 mod rebalance;
 mod reconciler;
 mod relay;
-mod roll_call;
 mod rollout;
-mod schedule;
 mod shared_check;
-mod standbys;
+mod signals;
 mod state_lock;
 mod store;
 mod tasks;
 mod tries;
-mod upgrades;
 mod verifications;
-mod vms;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
-pub use capacity::Overcommit;
 pub use config::{Config, OrNever};
 use controller::Controller;
 pub use http::openapi_json;
 use store::Store;
-pub use store::{Incompatible, RestoreError, restore, revoked_controllers_prefix};
+pub use store::{RestoreError, restore};
+pub use tidewater_cluster::Overcommit;
+pub use tidewater_cluster::store::{Incompatible, revoked_controllers_prefix};
 use tidewater_registry::Registry;
 use tidewater_transport::{Role, Security};
 use tokio::net::{TcpListener, TcpSocket};

@@ -1,14 +1,18 @@
 //! Lets a request wait for the hosts' libvirt services, and give one of them a task.
 
-use tidewater_api::libvirt::{Task, TaskId};
-use tidewater_ownership::HostName;
+use std::collections::BTreeSet;
+use std::time::Duration;
 
-use crate::changes::random_id;
-use crate::cluster::Cluster;
+use futures_util::future::join_all;
+use tidewater_api::libvirt::{Task, TaskId};
+use tidewater_cluster::fleet::UP_SECONDS;
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_ownership::HostName;
+use tidewater_policy::changes::random_id;
+use tidewater_policy::facts::machines;
+use tokio::time::timeout;
+
 use crate::controller::Controller;
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::UP_SECONDS;
-use crate::vms;
 
 /// A task in a host's orders. Dropping this takes it out of them, which cancels it.
 struct Listed<'a> {
@@ -59,7 +63,9 @@ impl Controller {
                     "the registry is being read again",
                 )));
             } else if cluster.is_libvirt_down(host) {
-                return Some(Err(ApiError::conflict(vms::libvirt_problem(cluster, host))));
+                return Some(Err(ApiError::conflict(machines::libvirt_problem(
+                    cluster, host,
+                ))));
             }
             let outcome = cluster.libvirt(host)?.outcome(id)?;
             Some(outcome.clone().map_err(ApiError::conflict))
@@ -79,5 +85,44 @@ impl Controller {
                     .all(|host| cluster.libvirt(host).is_some())
         };
         self.until(|cluster| is_over(cluster).then_some(())).await;
+    }
+}
+
+/// How long a request waits for fresh facts before it makes do with those that it has. It is a judgement.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Controller {
+    /// Like [`Controller::examine_machines`], for these `hosts` and all in these `racks`.
+    pub(crate) async fn examine_hosts(&self, hosts: &[HostName], racks: &[String]) {
+        let sources = self.read(|cluster| {
+            let members = racks
+                .iter()
+                .flat_map(|it| cluster.catalog.index.hosts.in_rack(it));
+            BTreeSet::from_iter(members.chain(hosts).cloned())
+        });
+        self.examine_machines(sources).await;
+    }
+
+    /// Has the machines on `sources` examined again, and waits for the other hosts' answers. An operator may
+    /// have inserted or ejected an ISO a moment ago.
+    pub(crate) async fn examine_machines(&self, sources: impl IntoIterator<Item = HostName>) {
+        // A service of version 9 examines nothing, and does not count its processors either.
+        let can_examine = |cluster: &Cluster, host: &HostName| {
+            (cluster.libvirt(host)).is_some_and(|it| it.report.processors.is_some())
+        };
+        let mut sources = Vec::from_iter(sources);
+        self.read(|cluster| sources.retain(|it| can_examine(cluster, it) && cluster.is_up(it)));
+        if sources.is_empty() {
+            return;
+        }
+        let surveys = sources.iter().map(|it| self.ask_libvirt(it, Task::Survey));
+        let _late = timeout(ANSWER_TIMEOUT, join_all(surveys)).await;
+        let have_answered = |cluster: &Cluster| {
+            cluster.fleet.libvirt.iter().all(|(host, status)| {
+                (status.report.answers.keys()).eq(&cluster.fleet.prerequisites.asked)
+                    || !can_examine(cluster, host)
+            })
+        };
+        self.wait_at_most(ANSWER_TIMEOUT, have_answered).await;
     }
 }

@@ -9,13 +9,14 @@
 
 use std::ops::{Deref, DerefMut};
 use std::panic::Location;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use tidewater_cluster::State;
+use tidewater_cluster::reading::ITEMS_PER_HOLD;
 use tokio::runtime::{Handle, RuntimeFlavor};
-
-use crate::cluster::State;
 
 /// How long a writer that takes turns keeps brief readers waiting, and the longest that it keeps scans waiting.
 /// The second is about as long as the longest scan.
@@ -172,6 +173,15 @@ impl Deref for Writer<'_> {
 impl DerefMut for Writer<'_> {
     fn deref_mut(&mut self) -> &mut State {
         &mut self.state
+    }
+}
+
+/// Does `work`, which concerns this many `items`. If they are many, the runtime carries on without this thread.
+pub(crate) fn lengthy<T>(items: usize, work: impl FnOnce() -> T) -> T {
+    if items > ITEMS_PER_HOLD {
+        blocking(work)
+    } else {
+        work()
     }
 }
 

@@ -31,6 +31,8 @@ const FORMER_SPELLINGS: [(&str, &str); 3] = [
         "called_safe: Option<crate::hosts::control_plane::Question>",
     ),
 ];
+/// The crates whose types the golden files list as another's.
+const FORMER_CRATES: [(&str, &str); 2] = [("cluster", "controller"), ("policy", "controller")];
 
 /// The types of this checkout. A type that is both sent and stored in a host's files is in both schemas.
 #[derive(Debug)]
@@ -67,7 +69,7 @@ impl Schemas {
                 protocol.0.insert(name, shape);
             }
         }
-        let keys = registry_keys(&crates.join("controller/src/store/entries.rs"));
+        let keys = registry_keys(&crates.join("cluster/src/store/entries.rs"));
         protocol.0.insert(KEYS.to_owned(), keys);
         Self { protocol, files }
     }
@@ -93,10 +95,11 @@ fn read_crate(folder: &Path) -> Vec<(String, Shape)> {
         let found = file.items.iter().filter_map(describe);
         types.extend(found.map(|(name, shape)| (name, stem(&path), shape)));
     }
+    let listed = as_listed(&FORMER_CRATES, stem(folder));
     let qualify = |(name, file, shape): &(String, String, Shape)| {
         let name = match types.iter().filter(|(other, ..)| other == name).count() {
-            1 => format!("{}::{name}", stem(folder)),
-            _ => format!("{}::{file}::{name}", stem(folder)),
+            1 => format!("{listed}::{name}"),
+            _ => format!("{listed}::{file}::{name}"),
         };
         (name, shape.clone())
     };

@@ -10,18 +10,19 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::agent::{AgentKey, Orders, Receipt, Registration, Report};
 use tidewater_api::drives::DriveList;
+use tidewater_cluster::store::{HostEntry, RegistryUpdate, Waiver};
+use tidewater_cluster::{ApiError, ApiResult, Cluster, Flaw, flaws};
 use tidewater_ownership::{DiskName, HostName};
+use tidewater_policy::facts::proofs;
+use tidewater_policy::{orders, reminders, roll_call, upgrades};
 use tidewater_version::Version;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
 use crate::inbox::IngestResult;
-use crate::store::{HostEntry, RegistryUpdate, Waiver, generation_after};
-use crate::{hosts, roll_call, upgrades};
+use crate::store::generation_after;
 
 /// How long a long poll for orders lasts. It is random, so that agents which started together do
 /// not keep polling together.
@@ -72,8 +73,7 @@ async fn peers(
                 let owns = cluster.catalog.named(disk).is_some_and(|it| {
                     let promotion = it.moving.as_ref().filter(|job| job.may_fail_over);
                     // A guest that its owner cannot serve has nothing to lose, and must not hold the standby up.
-                    let may_serve = crate::disks::flaws(cluster, it, &it.owner)
-                        .all(|it| it == crate::disks::Flaw::Down);
+                    let may_serve = flaws(cluster, it, &it.owner).all(|it| it == Flaw::Down);
                     it.owner.host == caller
                         || promotion.is_some_and(|job| job.to.host == caller && may_serve)
                 });
@@ -189,7 +189,7 @@ async fn parse(controller: &Controller, host: &HostName, body: &[u8]) -> ApiResu
 /// Decides the update that registers `host`, or changes its registration. A different agent may
 /// take the name only once the previous one is known to be down.
 fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<RegistryUpdate> {
-    if let Some(forgotten) = roll_call::recall(cluster, host, report) {
+    if let Some(forgotten) = reminders::recall(cluster, host, report) {
         return Ok(forgotten);
     }
     let new = &report.registration;
@@ -202,7 +202,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         ));
     }
     let known = cluster.catalog.hosts.get(host);
-    let proven = roll_call::proven_standing(cluster.catalog, host, report).map(|it| it.tenure);
+    let proven = reminders::proven_standing(cluster.catalog, host, report).map(|it| it.tenure);
     let registered = known.map(|entry| entry.tenure.unwrap_or(0));
     // The registry has forgotten that this agent has replaced the one that it knows.
     let is_successor = proven > registered;
@@ -255,7 +255,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         has_guests: known.is_some_and(|entry| entry.has_guests),
         has_libvirt: known.is_some_and(|entry| entry.has_libvirt),
         needs_proofs: known.is_some_and(|entry| entry.needs_proofs)
-            || roll_call::comes_to_need_proofs(cluster, host, report),
+            || proofs::comes_to_need_proofs(cluster, host, report),
     };
     let edit = cluster
         .new_update()
@@ -443,7 +443,7 @@ async fn orders(
         let is_over = Instant::now() >= deadline;
         let orders = controller.read_briefly(|cluster| {
             (is_loaded && is_ready(cluster)).then_some(())?;
-            hosts::orders(cluster, &host, known.token.filter(|_| !is_over))
+            orders::orders(cluster, &host, known.token.filter(|_| !is_over))
         });
         match orders {
             Some(orders) => return Ok(Json(orders)),

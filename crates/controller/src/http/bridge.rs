@@ -3,10 +3,10 @@
 use axum::Json;
 use axum::extract::State;
 use tidewater_api::nova::{CinderReport, NovaOrders, NovaReport};
+use tidewater_policy::nova;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::nova;
 use crate::reconciler::wakeups;
 
 pub(super) fn routes() -> Routes {

@@ -13,20 +13,21 @@ use tidewater_api::agent::{
     AgentKey, CLAIMS_MAX, CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark,
 };
 use tidewater_api::wire::AGENT_HEADER;
+use tidewater_cluster::fleet::{Seconds, WaitingRequest};
+use tidewater_cluster::store::{
+    Generation, HostEntry, NameEntry, RegistryUpdate, Tombstone, Versioned,
+};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{Change, DiskId, DiskName, DiskRecord, HostName, Refusal};
+use tidewater_policy::changes;
+use tidewater_policy::failover::companions;
 use tidewater_registry::Revision;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::changes;
-use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Controller, Leader};
-use crate::failover::companions;
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::{Seconds, WaitingRequest};
-use crate::store::{Generation, HostEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
 
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
 /// another controller too, which would double the work.

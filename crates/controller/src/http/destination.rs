@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
+use tidewater_cluster::reading::ITEMS_PER_HOLD;
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskName, DiskRecord, HostName};
+use tidewater_planner::{self as planner, Purpose, Unfit};
+use tidewater_policy::{capacity, checks, placement};
 
-use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::failure::{ApiError, ApiResult};
-use crate::placement::{self, Unfit};
-use crate::reading::ITEMS_PER_HOLD;
-use crate::{capacity, checks, reconciler};
-use tidewater_planner::{self as planner, Purpose};
 
 /// How long to wait for the owner's next report. Hosts report every second.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -46,7 +44,7 @@ pub(super) fn choose(
     purpose: Purpose,
 ) -> ApiResult<HostName> {
     let name = &record.name;
-    let disk = reconciler::planner_disk(cluster, record);
+    let disk = placement::planner_disk(cluster, record);
     let is_replaced = purpose == Purpose::Move && record.foreground_move().is_some();
     let Some(to) = to else {
         let place = placement::for_operator(cluster, purpose, &[&disk], |mut sites| {
@@ -69,7 +67,7 @@ pub(super) fn choose(
         )));
     }
     checks::expect_usable(cluster, to)?;
-    let sites = reconciler::sites(cluster, [to].into_iter());
+    let sites = placement::sites(cluster, [to].into_iter());
     let has_promise = |job: &planner::Job| (job.background || is_replaced) && job.to == *to;
     match sites.check_named(to, &[&disk], purpose) {
         Err(Unfit::Full) if !disk.job.as_ref().is_some_and(has_promise) => {}

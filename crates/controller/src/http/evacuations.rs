@@ -6,17 +6,16 @@ use std::collections::BTreeSet;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
+use tidewater_cluster::store::{Avoid, Intent, Producer, Wish};
+use tidewater_cluster::{ApiError, ApiResult, Cluster, find_drive};
 use tidewater_ownership::{DriveId, HostName};
+use tidewater_policy::changes::{GIVE_UP_SECONDS, new_evacuation_id};
+use tidewater_policy::{capacity, checks, hosts, intents, views};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
-use crate::reconciler::{act_now, forecast};
-use crate::store::{Avoid, Intent, Producer, Wish};
-use crate::{checks, intents};
+use crate::reconciler::planning::{act_now, forecast};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -42,7 +41,7 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
                 moves: Vec::new(),
                 other_moves: Vec::new(),
                 unsafe_hosts: Vec::new(),
-                ..intents::evacuation(cluster, entry)
+                ..views::evacuation(cluster, entry)
             })
             .collect())
     });
@@ -66,9 +65,9 @@ async fn show(controller: &Controller, id: &str) -> Reply<Evacuation> {
         let entry = cluster.evacuation_entry(id)?;
         Ok(Json(match &counted {
             Some((then, tally)) if then.version == entry.version => {
-                intents::evacuation_from(cluster, entry, tally)
+                views::evacuation_from(cluster, entry, tally)
             }
-            _ => intents::evacuation(cluster, entry),
+            _ => views::evacuation(cluster, entry),
         }))
     };
     controller.read_moves(None, show).await
@@ -93,7 +92,7 @@ async fn evacuate(
         let entry = controller.read(|cluster| propose(cluster, &request))?;
         let forecast = forecast(&controller, &entry).await?;
         return Ok(Json(
-            controller.read(|cluster| intents::dry_run(cluster, &entry, forecast)),
+            controller.read(|cluster| views::dry_run(cluster, &entry, forecast)),
         ));
     }
     let id = order(&controller, &caller, &request).await?;
@@ -109,7 +108,7 @@ impl Checked {
             return Ok(Self(None));
         };
         let forecast = forecast(controller, &entry).await?;
-        let blocked = controller.read(|it| intents::unplaced(it, &entry, &forecast, false));
+        let blocked = controller.read(|it| views::unplaced(it, &entry, &forecast, false));
         Ok(Self(Some((entry, blocked))))
     }
 
@@ -147,7 +146,7 @@ async fn order(
         let drive = emptied_drive(&entry).map(|(host, drive)| (host.clone(), drive));
         let (mut update, id) = intents::order_evacuation(cluster, entry);
         if let Some((host, drive)) = drive {
-            update = crate::hosts::cordon_drive(cluster, update, &host, drive, true)?;
+            update = hosts::cordon_drive(cluster, update, &host, drive, true)?;
         }
         Ok((update, id))
     });
@@ -158,7 +157,7 @@ async fn order(
 /// one covers only some of them.
 fn covering(cluster: &Cluster, entry: &Intent) -> ApiResult<Option<String>> {
     if let Some((host, drive)) = emptied_drive(entry) {
-        let existing = crate::capacity::emptying(cluster, host, drive);
+        let existing = capacity::emptying(cluster, host, drive);
         return existing.map(|it| join(it, entry.hold)).transpose();
     }
     let mut others = entry.hosts().filter_map(|host| {
@@ -235,7 +234,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Intent> {
     let drive = match (&request.drive, &request.hosts[..]) {
         (None, _) => None,
         (Some(text), [host, ..]) if hosts.len() == 1 && !request.prepare => {
-            Some(crate::hosts::find_drive(cluster, host, text)?)
+            Some(find_drive(cluster, host, text)?)
         }
         _ => {
             return Err(ApiError::invalid(
@@ -254,7 +253,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Intent> {
         hold: request.hold,
         all_at_once: request.all_at_once,
         give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
-        ..crate::intents::new_intent(cluster, Wish::Avoid(avoid), Producer::Operator)
+        ..intents::new_intent(cluster, Wish::Avoid(avoid), Producer::Operator)
     })
 }
 

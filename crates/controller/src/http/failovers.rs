@@ -4,11 +4,11 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::Failover;
 use tidewater_ownership::HostName;
+use tidewater_policy::{checks, failover, views};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
-use crate::{checks, failover};
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(start_failover, show_failover))
@@ -28,7 +28,7 @@ async fn start_failover(
         Ok((failover::order(cluster, &host, false)?, ()))
     });
     decision.await?;
-    controller.read(|cluster| failover::failover(cluster, &host).map(Json))
+    controller.read(|cluster| views::failover(cluster, &host).map(Json))
 }
 
 /// The host's latest failover. Once it has ended, it lists the disks that still depend on the host.
@@ -44,6 +44,6 @@ async fn show_failover(State(controller): Shared, Path(host): Path<HostName>) ->
         controller.await_hosts().await;
     }
     controller
-        .read_current(|cluster| failover::failover(cluster, &host).map(Json))
+        .read_current(|cluster| views::failover(cluster, &host).map(Json))
         .await
 }

@@ -16,6 +16,9 @@ use tidewater_api::wire::{
     AGENT_HEADER, DASHBOARD_HEADER, FIRST_MARK_HEADER, NO_RETRY_HEADER, REQUEST_ID_HEADER,
     RETRY_HEADER, VERSION_HEADER, base_url, is_dashboard_change,
 };
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_policy::events::Order;
+use tidewater_policy::reminders;
 use tidewater_transport::{Identity, Role};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -24,11 +27,7 @@ use super::compare_and_swap::needs_leader;
 use super::relayed_reports::{self, Outbox};
 use super::server::Peer;
 use super::{openstack, parameters, plain_text};
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller, Leader};
-use crate::events::Order;
-use crate::failure::{ApiError, ApiResult};
-use crate::roll_call;
 
 /// Carries the `ROLE NAME` of the caller for whom a controller forwards a request. It is trusted
 /// only if a controller sent it.
@@ -156,7 +155,7 @@ pub(super) async fn admit(
     // A backup has the key of every proof, so it is as good as a change.
     if caller.certificate.is_some() && (is_change || parts.uri.path() == "/v1/registry/backup") {
         controller.reach(Default::default()).await?;
-        let is_complete = |cluster: &Cluster| !roll_call::may_lack_revocations(cluster);
+        let is_complete = |cluster: &Cluster| !reminders::may_lack_revocations(cluster);
         (controller.until(|cluster| is_complete(cluster).then_some(()))).await;
     }
     (refuse_if_revoked(&controller, &parts, &caller).await).map_err(|it| early(it, &caller))?;

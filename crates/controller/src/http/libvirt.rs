@@ -7,20 +7,20 @@ use axum::{Extension, Json};
 use futures_util::future::try_join_all;
 use serde::Deserialize;
 use tidewater_api::libvirt::{Admission, Admitted, Definition, Handover, Orders, Report, Task};
+use tidewater_cluster::fleet::LibvirtStatus;
+use tidewater_cluster::store::{Versioned, VmEntry};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskName, HostName, RunId, RunName};
+use tidewater_policy::facts::guests;
+use tidewater_policy::vms;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa_axum::routes;
 
 use super::agents::{OrdersQuery, POLL_SECONDS};
 use super::disks::attachments::ready_attachment;
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::LibvirtStatus;
 use crate::reconciler::wakeups;
-use crate::store::{Versioned, VmEntry};
-use crate::vms;
 
 /// The most disks that a domain may have. All of them are attached in one transaction of the registry.
 const DISKS_MAX: usize = 100;
@@ -255,9 +255,8 @@ async fn await_end_of_looks(controller: &Controller, host: &HostName, request: &
     let asked_at = controller.read(|cluster| cluster.now);
     let is_decided = |cluster: &Cluster| {
         let is_current = |(disk, saved): (&DiskName, &RunName)| {
-            (cluster.catalog.named(disk)).is_none_or(|record| {
-                crate::disks::resuming(cluster, record, host, *saved).is_some()
-            })
+            (cluster.catalog.named(disk))
+                .is_none_or(|record| guests::resuming(cluster, record, host, *saved).is_some())
         };
         request.stamp.iter().all(is_current) || cluster.has_reported_since(host, asked_at)
     };

@@ -10,18 +10,16 @@ use tidewater_api::{
     AlertKind, BottleneckKind, DiskStandby, MoveState, RolloutHostState, RolloutState,
     StandbyState, Standbys, TopOrder,
 };
+use tidewater_cluster::Cluster;
+use tidewater_cluster::fleet::UP_SECONDS;
+use tidewater_policy::disks::load;
+use tidewater_policy::facts::bottleneck;
+use tidewater_policy::{capacity, moves, rollout, views};
 
-use crate::cluster::Cluster;
-use crate::fleet::UP_SECONDS;
-use crate::reconciler::Agenda;
-use crate::{moves, standbys};
+use crate::agenda::Agenda;
 
 /// Encodes the metrics. A follower has no reports, so it gives only those about itself.
-pub(super) fn render(
-    cluster: &Cluster,
-    space: crate::capacity::FleetSpace,
-    agenda: &Agenda,
-) -> String {
+pub(super) fn render(cluster: &Cluster, space: capacity::FleetSpace, agenda: &Agenda) -> String {
     let mut scrape = Scrape::new("tidewater");
     scrape.gauge(
         "controller_leader",
@@ -122,7 +120,7 @@ fn kernels(cluster: &Cluster, scrape: &mut Scrape) {
 
 fn slowness(cluster: &Cluster, scrape: &mut Scrape) {
     const DISKS_MAX: usize = 20;
-    let slowest = crate::disks::load::busiest(cluster, TopOrder::Latency, DISKS_MAX, None).first;
+    let slowest = load::busiest(cluster, TopOrder::Latency, DISKS_MAX, None).first;
     let parts = slowest.iter().flat_map(|load| {
         load.causes.iter().map(|(cause, share)| {
             let labels = vec![
@@ -135,7 +133,7 @@ fn slowness(cluster: &Cluster, scrape: &mut Scrape) {
     let help = "Each cause's part of the mean latency, for the guests that wait longest";
     scrape.gauges_by("guest_latency_seconds", help, parts);
     let found = (cluster.moves_under_way())
-        .filter_map(|(record, job)| moves::bottleneck(cluster, record, job));
+        .filter_map(|(record, job)| bottleneck::bottleneck(cluster, record, job));
     let help = "Moves that each kind of bottleneck limits";
     scrape.family(
         "moves_limited",
@@ -152,7 +150,7 @@ fn rollouts(cluster: &Cluster, scrape: &mut Scrape) {
         .rollouts
         .all()
         .filter(|it| !it.entry.state.is_final());
-    let all = Vec::from_iter(unfinished.map(|it| crate::rollout::summary(cluster, it)));
+    let all = Vec::from_iter(unfinished.map(|it| rollout::summary(cluster, it)));
     let states = count([Running, Paused, Halted], all.iter().map(|it| it.state));
     scrape.family("rollouts", "Rollouts that have not ended", "state", states);
     let hosts = RolloutHostState::ALL.map(|state| {
@@ -220,7 +218,7 @@ fn standbys(cluster: &Cluster, scrape: &mut Scrape) {
         current,
         behind,
         worst,
-    } = standbys::standbys(cluster);
+    } = views::standbys(cluster);
     let states = [(Seeding, seeding), (Current, current), (Behind, behind)];
     scrape.family(
         "standbys",

@@ -48,6 +48,8 @@ use tokio::net::TcpListener;
 use utoipa::openapi::{ContentBuilder, InfoBuilder, OpenApi, OpenApiBuilder, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
+use self::disks::{attachments, backups, creation, force_start, io, names, recovery, resizing};
+use self::hosts::{drives, racks, removal, waivers};
 use crate::controller::Controller;
 
 /// Serves the API and the dashboard on `listener` until the future is dropped.
@@ -86,20 +88,20 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
     ));
     OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
         .merge(hosts::routes())
-        .merge(hosts::removal::routes())
-        .merge(hosts::waivers::routes())
-        .merge(hosts::drives::routes())
-        .merge(hosts::racks::routes())
+        .merge(removal::routes())
+        .merge(waivers::routes())
+        .merge(drives::routes())
+        .merge(racks::routes())
         .merge(revocations::routes())
         .merge(disks::routes())
-        .merge(disks::force_start::routes())
-        .merge(disks::names::routes())
-        .merge(disks::creation::routes())
-        .merge(disks::recovery::routes())
-        .merge(disks::backups::routes())
-        .merge(disks::resizing::routes())
-        .merge(disks::io::routes())
-        .merge(disks::attachments::routes())
+        .merge(force_start::routes())
+        .merge(names::routes())
+        .merge(creation::routes())
+        .merge(recovery::routes())
+        .merge(backups::routes())
+        .merge(resizing::routes())
+        .merge(io::routes())
+        .merge(attachments::routes())
         .merge(standbys::routes())
         .merge(standby_mode::routes())
         .merge(top::routes())

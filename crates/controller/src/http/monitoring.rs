@@ -13,16 +13,15 @@ use tidewater_api::{
     Alert, AlertKind, Event, EventCursor, EventFilter, EventPeriod, Events, Page, Paging, Status,
     Whoami,
 };
+use tidewater_cluster::fleet::{EventLog, HEARING_SECONDS};
+use tidewater_cluster::{ApiError, ApiResult};
+use tidewater_policy::{capacity, events, views};
 use utoipa_axum::routes;
 
 use super::reply::{PAGE_ITEMS_MAX, Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
-use crate::events::EventLog;
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::HEARING_SECONDS;
-use crate::hosts;
-use crate::monitoring::refresh_alerts;
 use crate::store::Backup;
+use crate::tasks::alerting::refresh_alerts;
 
 /// The health check fails once the registry has not responded for this long. It is asked every
 /// second.
@@ -59,7 +58,7 @@ async fn health(State(controller): Shared) -> ApiResult<&'static str> {
 /// This controller's metrics. Only the leader's cover the cluster.
 #[utoipa::path(get, path = "/metrics", tag = "monitoring", responses((status = OK, body = String)))]
 async fn metrics(State(controller): Shared) -> impl IntoResponse {
-    let space = crate::capacity::FleetSpace::measure(&controller);
+    let space = capacity::FleetSpace::measure(&controller);
     (
         [("content-type", tidewater_api::metrics::CONTENT_TYPE)],
         controller.read(|cluster| super::metrics::render(cluster, space, &controller.agenda)),
@@ -70,7 +69,7 @@ async fn metrics(State(controller): Shared) -> impl IntoResponse {
 #[utoipa::path(get, path = "/v1/status", tag = "monitoring", responses((status = OK, body = Status)))]
 async fn status(State(controller): Shared) -> Reply<Status> {
     controller
-        .read_current(|cluster| Ok(Json(hosts::status(cluster, &controller.address))))
+        .read_current(|cluster| Ok(Json(views::status(cluster, &controller.address))))
         .await
 }
 
@@ -130,7 +129,7 @@ async fn recent_events(
     State(controller): Shared,
     Query(filter): Query<EventFilter>,
 ) -> Json<Vec<Event>> {
-    Json(controller.read(|cluster| crate::events::recent(cluster, &filter)))
+    Json(controller.read(|cluster| events::recent(cluster, &filter)))
 }
 
 /// The events that outlive their leader, oldest first. Of a move, that is only its end.
@@ -146,7 +145,7 @@ async fn past_events(
         (next, _) => next,
     };
     let listed = controller.read_current(|cluster| {
-        let events = crate::events::since(cluster, start, PAGE_ITEMS_MAX + 1);
+        let events = events::since(cluster, start, PAGE_ITEMS_MAX + 1);
         Ok(page(&paging, events.into_iter(), |it| it.at.to_string()))
     });
     listed.await.map(Json)

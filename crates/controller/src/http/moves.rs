@@ -3,16 +3,16 @@
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{Move, MoveFilter, MoveState, Page, Paging, SetRate, StartMove};
+use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_ownership::{self as ownership, Change, MoveId, Refusal};
+use tidewater_planner::Purpose;
+use tidewater_policy::changes::{GIVE_UP_SECONDS, make_way_for, new_move};
+use tidewater_policy::{checks, disks, intents, moves};
 use utoipa_axum::routes;
 
 use super::destination;
 use super::reply::{Reply, Routes, Shared, after, page};
-use crate::changes::{GIVE_UP_SECONDS, make_way_for, new_move};
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
-use crate::{checks, disks, intents, moves};
-use tidewater_planner::Purpose;
 
 pub(super) fn routes() -> Routes {
     Routes::new()

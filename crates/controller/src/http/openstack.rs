@@ -11,18 +11,17 @@ use tidewater_api::{
     AddStandby, AttachOptions, CreateDisk, DeleteOptions, DetachOptions, DiskHandover, Handover,
     LimitDisk, ResizeDisk, SetVm,
 };
+use tidewater_cluster::store::{RegistryUpdate, Versioned};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{AttachmentNumber, Change, DiskName, DiskRecord, Move};
+use tidewater_planner::Purpose;
+use tidewater_policy::changes::new_move;
+use tidewater_policy::disks;
 use tidewater_transport::{Role, is_volume_name};
 
 use super::access::segments;
 use super::destination;
-use crate::changes::new_move;
-use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::disks;
-use crate::failure::{ApiError, ApiResult};
-use crate::store::{RegistryUpdate, Versioned};
-use tidewater_planner::Purpose;
 
 /// Whether the method and the path allow a request. A change must also pass [`authorize`].
 pub(super) fn allows(role: Role, name: &str, method: &Method, path: &[&str]) -> bool {

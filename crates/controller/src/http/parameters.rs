@@ -10,11 +10,11 @@ use std::sync::LazyLock;
 use axum::extract::{MatchedPath, Query};
 use axum::http::Method;
 use axum::http::request::Parts;
+use tidewater_cluster::{ApiError, ApiResult};
 use utoipa::openapi::RefOr;
 use utoipa::openapi::path::{Operation, ParameterIn};
 
 use super::access;
-use crate::failure::{ApiError, ApiResult};
 
 /// What one call takes, apart from its path.
 struct Takes {

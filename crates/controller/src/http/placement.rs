@@ -4,11 +4,11 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{Host, SetLabels, SetRules, Vm};
 use tidewater_ownership::HostName;
+use tidewater_policy::{placement, views};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
-use crate::{hosts, placement, vms};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -27,7 +27,7 @@ async fn set_labels(
 ) -> Reply<Host> {
     let decision = controller.decide(&caller, |cluster| {
         let (update, entry) = placement::set_labels(cluster, &host, &request.labels)?;
-        Ok((update, hosts::host(cluster, &host, &entry)))
+        Ok((update, views::host(cluster, &host, &entry)))
     });
     decision.await.map(Json)
 }
@@ -46,5 +46,5 @@ async fn set_rules(
         Ok((placement::set_rules(cluster, &vm, &request)?, ()))
     });
     decision.await?;
-    Ok(Json(controller.read(|cluster| vms::vm(cluster, &vm))))
+    Ok(Json(controller.read(|cluster| views::vm(cluster, &vm))))
 }

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewater_api::agent::Receipt;
 use tidewater_api::wire::base_url;
+use tidewater_cluster::ApiError;
 use tidewater_ownership::HostName;
 use tidewater_transport::{Identity, Role};
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -28,7 +29,6 @@ use super::agents;
 use super::gate::{certificate_text, parse_certificate};
 use super::reply::{Reply, Shared};
 use crate::controller::{Controller, Leader};
-use crate::failure::ApiError;
 use crate::inbox::IngestResult;
 
 /// The path of the call. It is for controllers alone, so the API's description leaves it out.

@@ -6,12 +6,10 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
-use tidewater_api::{Page, Paging, ProblemKind};
+use tidewater_api::{Page, Paging};
+use tidewater_cluster::{ApiError, ApiResult};
 
 use crate::controller::Controller;
-use crate::failure::{ApiError, ApiResult};
 
 /// How long a handler waits for a host to report that it has acted on a change. Hosts report every
 /// second, and count as down after five.
@@ -25,19 +23,6 @@ pub(super) type Shared = State<Arc<Controller>>;
 pub(super) type Routes = utoipa_axum::router::OpenApiRouter<Arc<Controller>>;
 /// A handler's result: a JSON body, or an error that becomes a `Problem`.
 pub(super) type Reply<T> = ApiResult<Json<T>>;
-
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        let status = match self.0.kind {
-            ProblemKind::Invalid => StatusCode::BAD_REQUEST,
-            ProblemKind::Forbidden => StatusCode::FORBIDDEN,
-            ProblemKind::NotFound => StatusCode::NOT_FOUND,
-            ProblemKind::Conflict | ProblemKind::Superseded => StatusCode::CONFLICT,
-            ProblemKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        (status, Json(self.0)).into_response()
-    }
-}
 
 /// The range of keys that follow the page's cursor.
 pub(super) fn after<K>(

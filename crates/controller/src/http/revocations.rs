@@ -5,16 +5,15 @@ use std::time::Duration;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{Page, Paging, Revocation, Revoke};
+use tidewater_cluster::store::{Catalog, RegistryUpdate, revocation_id};
+use tidewater_cluster::{ApiError, ApiResult, Cluster, clock};
 use tidewater_ownership::{DiskName, HostName};
 use tidewater_transport::{Identity, Role, filed_under};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
-use crate::store::{Catalog, RegistryUpdate, revocation_id};
-use crate::{clock, exposure};
+use crate::exposure;
 
 pub(super) fn routes() -> Routes {
     Routes::new()

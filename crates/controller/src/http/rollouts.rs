@@ -7,17 +7,18 @@ use axum::{Extension, Json};
 use tidewater_api::{
     FinishHost, OwnTurn, Rollout, RolloutCursor, RolloutQuery, RolloutState, StartRollout, TakeHost,
 };
+use tidewater_cluster::store::rollouts::{Stage, Stored};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
+use tidewater_policy::rollout::{self, facts, show};
+use tidewater_policy::views;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::agents::POLL_SECONDS;
 use super::reply::{Reply, Routes, Shared};
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
-use crate::hosts;
-use crate::rollout::{self, Stage, Stored, facts, show};
+use crate::rollout::{change, dry_run, inspect_if_failed};
 
 /// The worker that a host is when it patches itself.
 const OWN_SCRIPT: &str = "its own script";
@@ -119,7 +120,7 @@ async fn start_rollout(
     }
     if request.dry_run {
         let proposed = controller.read_current(propose).await?;
-        return rollout::dry_run(&controller, proposed).await.map(Json);
+        return dry_run(&controller, proposed).await.map(Json);
     }
     let decision = controller.decide(&caller, |cluster| {
         let (entry, roster) = propose(cluster)?;
@@ -173,7 +174,7 @@ async fn set_state(
     id: &str,
     state: RolloutState,
 ) -> Reply<Rollout> {
-    rollout::change(controller, caller, id, |_, draft| draft.set_state(state)).await?;
+    change(controller, caller, id, |_, draft| draft.set_state(state)).await?;
     await_rollout(controller, id, rollout::has_taken_effect).await;
     show(controller, id, false).map(Json)
 }
@@ -207,8 +208,8 @@ async fn take(
         cluster.fleet.has_long_listened() || is_known()
     })
     .await;
-    let command = rollout::change(controller, caller, id, |cluster, draft| {
-        let hindrance = || hosts::describe_obstacles(cluster, host).join("; ");
+    let command = change(controller, caller, id, |cluster, draft| {
+        let hindrance = || views::describe_obstacles(cluster, host).join("; ");
         draft.take(host, request, facts(cluster, draft.stored, host), hindrance)
     });
     command.await
@@ -240,9 +241,9 @@ async fn finish(
     request: &FinishHost,
 ) -> ApiResult<()> {
     if request.failure.is_none() {
-        rollout::inspect_if_failed(controller, id, host).await?;
+        inspect_if_failed(controller, id, host).await?;
     }
-    let command = rollout::change(controller, caller, id, |cluster, draft| {
+    let command = change(controller, caller, id, |cluster, draft| {
         draft.finish(host, request, &facts(cluster, draft.stored, host))
     });
     command.await
@@ -256,7 +257,7 @@ async fn skip_host(
     Extension(caller): Extension<Caller>,
     Path((id, host)): Path<(String, HostName)>,
 ) -> Reply<Rollout> {
-    rollout::change(&controller, &caller, &id, |_, draft| draft.skip(&host)).await?;
+    change(&controller, &caller, &id, |_, draft| draft.skip(&host)).await?;
     show(&controller, &id, false).map(Json)
 }
 
@@ -268,7 +269,7 @@ async fn retry_host(
     Extension(caller): Extension<Caller>,
     Path((id, host)): Path<(String, HostName)>,
 ) -> Reply<Rollout> {
-    rollout::change(&controller, &caller, &id, |_, draft| draft.retry(&host)).await?;
+    change(&controller, &caller, &id, |_, draft| draft.retry(&host)).await?;
     show(&controller, &id, false).map(Json)
 }
 

@@ -3,16 +3,16 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{AddStandby, Disk};
+use tidewater_cluster::ApiError;
 use tidewater_ownership::{Change, DiskName, Mode};
+use tidewater_planner::Purpose;
+use tidewater_policy::{standbys, views};
 use utoipa_axum::routes;
 
 use super::destination;
 use super::openstack::revise_despite_move;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
-use crate::failure::ApiError;
-use crate::{disks, standbys};
-use tidewater_planner::Purpose;
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(set_standby_mode))
@@ -50,5 +50,5 @@ async fn set_standby_mode(
         Ok((update?, ()))
     });
     decision.await?;
-    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(views::disk(cluster, cluster.record(&disk)?))))
 }

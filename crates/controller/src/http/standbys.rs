@@ -4,7 +4,14 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{AddStandby, Disk, MoveState, Standbys};
+use tidewater_cluster::store::{LostStandby, RegistryUpdate, Versioned};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{Change, DiskName, DiskRecord, Mode, MoveId, Refusal};
+use tidewater_planner::Purpose;
+use tidewater_policy::facts::standbys::is_limping;
+use tidewater_policy::facts::units;
+use tidewater_policy::standbys::{self, OWNER_TIMEOUT, PromotionObstacle};
+use tidewater_policy::{checks, disks, placement, views};
 use utoipa_axum::routes;
 
 use super::destination;
@@ -12,13 +19,7 @@ use super::disks::creation::once_serving;
 use super::disks::verification::compare_before_promotion;
 use super::openstack::revise_despite_move;
 use super::reply::{Reply, Routes, Shared};
-use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::failure::{ApiError, ApiResult};
-use crate::standbys::{self, OWNER_TIMEOUT, PromotionObstacle};
-use crate::store::{LostStandby, RegistryUpdate, Versioned};
-use crate::{checks, disks, placement};
-use tidewater_planner::Purpose;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -32,7 +33,7 @@ pub(super) fn routes() -> Routes {
 async fn summarize_standbys(State(controller): Shared) -> Reply<Standbys> {
     controller.await_figures().await;
     controller
-        .read_current(|cluster| Ok(Json(standbys::standbys(cluster))))
+        .read_current(|cluster| Ok(Json(views::standbys(cluster))))
         .await
 }
 
@@ -60,7 +61,7 @@ async fn add_standby(
             )));
         }
         // A disk that has lost its standby stays in its unit, and so needs the new one beside the others.
-        let beside_siblings = standbys::standbys_host(standbys::unit(cluster, record));
+        let beside_siblings = units::standbys_host(units::unit(cluster, record));
         let to = request.to.as_ref().or(beside_siblings);
         if let Some(host) = beside_siblings.filter(|host| to != Some(host)) {
             return Err(ApiError::conflict(format!(
@@ -74,7 +75,7 @@ async fn add_standby(
         Ok((update?, ()))
     });
     decision.await?;
-    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(views::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// Deletes the standby, and takes the disk out of its VM's common points. For a disk that lost its standby with a host, ends the alert about that.
@@ -104,7 +105,7 @@ async fn remove_standby(
         Ok((update?, ()))
     });
     decision.await?;
-    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(views::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// Makes the standby the owner, and waits for that. Refused if a flushed write could be lost.
@@ -147,8 +148,7 @@ async fn promote_standby(
                     || cluster.has_reported_since(&standby.host, asked_at)
             });
             // An owner that lives is about to clear the mark of a standby that limps.
-            let is_leaving =
-                (record.in_sync()).is_some_and(|it| standbys::is_limping(cluster, record, it));
+            let is_leaving = (record.in_sync()).is_some_and(|it| is_limping(cluster, record, it));
             (is_alive(cluster, record) && !is_leaving)
                 || (cluster.is_owner_lost(record) && is_known)
                 || record.standby.is_none()
@@ -224,7 +224,7 @@ fn promotion(
     }
     // Its guest would be held up for a handoff that the standby is too slow to reach. One that is in sync
     // is never refused, because its owner may have died since that report.
-    if standbys::is_limping(cluster, record, standby) && record.in_sync().is_none() {
+    if is_limping(cluster, record, standby) && record.in_sync().is_none() {
         let (disk, host) = (&record.name, &standby.host);
         let why = format!("the drive of {host}, or the path to it, is too slow");
         return Err(failure(cluster, disk, &why));

@@ -5,13 +5,14 @@ use std::cmp::Reverse;
 use axum::Json;
 use axum::extract::{Query, State};
 use tidewater_api::{BottleneckKind, Top, TopFilter};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_policy::disks::load;
+use tidewater_policy::facts::bottleneck::{self, bottleneck};
+use tidewater_policy::facts::moves;
+use tidewater_policy::moves::show_move;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::cluster::Cluster;
-use crate::disks::load;
-use crate::failure::{ApiError, ApiResult};
-use crate::moves::{self, bottleneck};
 
 const LIMIT: usize = 20;
 const LIMIT_MAX: usize = 1000;
@@ -60,9 +61,7 @@ fn show(cluster: &Cluster, filter: &TopFilter) -> ApiResult<Top> {
         unheard_hosts: hosts.filter(|it| load::is_unheard(cluster, it)).count() as u64,
         disks: busiest.first,
         active_moves: jobs.len() as u64,
-        moves: first
-            .map(|entry| moves::show_move(cluster, entry))
-            .collect(),
+        moves: first.map(|entry| show_move(cluster, entry)).collect(),
         limited_by: bottleneck::shared(
             jobs.into_iter()
                 .filter_map(|(_, it, left)| Some((it?, left))),

@@ -10,7 +10,9 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use tidewater_api::wire::VERSION_HEADER;
 use tidewater_api::{FinishUpgrade, Upgrade};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
+use tidewater_policy::{reminders, upgrades};
 use tidewater_transport::Role;
 use tidewater_version::Version;
 use tokio::time::Instant;
@@ -18,11 +20,9 @@ use utoipa_axum::routes;
 
 use super::access;
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
+use crate::exposure;
 use crate::followers::FOLLOWER_HEADER;
-use crate::{exposure, roll_call, upgrades};
 
 /// How long a new leader listens before it lists the followers. Each calls four times a second.
 const FOLLOWERS_HEARD_AFTER: Duration = Duration::from_secs(2);
@@ -126,7 +126,7 @@ async fn finish_upgrade(
     };
     controller.decide(&caller, decision).await?;
     // Until the hosts have heard of it, a restore would undo the upgrade.
-    (controller.wait_at_most(REPORT_TIMEOUT, roll_call::is_version_remembered)).await;
+    (controller.wait_at_most(REPORT_TIMEOUT, reminders::is_version_remembered)).await;
     Ok(Json(
         controller.read(|it| upgrades::upgrade(it, &controllers)),
     ))

@@ -3,29 +3,29 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use tidewater_ownership::DiskId;
-use tokio::sync::MutexGuard;
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout};
-
-use super::round::{Basis, PlannerInput, Steering, carry_out, contenders};
-use super::stepping::{Steps, commit, rest, take_steps};
-use crate::cluster::Cluster;
-use crate::controller::Controller;
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::FRESH_SECONDS;
-use crate::intents::Forecast;
-use crate::placement::sample_for_round;
-use crate::reading::Reader;
-use crate::reading::lengthy;
-use crate::reconciler::bare_sites;
-use crate::standbys::{self, mending};
-use crate::store::{Intent, RegistryUpdate};
-use crate::vms::start_migration;
+use tidewater_cluster::fleet::{FRESH_SECONDS, UP_SECONDS};
+use tidewater_cluster::reading::Reader;
+use tidewater_cluster::store::{Group, Intent, RegistryUpdate};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_ownership::{CopyLocation, DiskId};
 use tidewater_planner::{
     self as planner, Decision, Departure, Machine, MachineWait, Plan, Sites, StandbyPlacer, Step,
     Wait,
 };
+use tidewater_policy::facts::standbys::is_out_of_service;
+use tidewater_policy::placement::{bare_sites, sample_for_round};
+use tidewater_policy::reconciler::{
+    self, Basis, Forecast, PlannerInput, Steering, carry_out, contenders,
+};
+use tidewater_policy::standbys::{self, mending};
+use tidewater_policy::vms::start_migration;
+use tokio::sync::MutexGuard;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout};
+
+use super::stepping::{Steps, commit, rest, take_steps};
+use crate::controller::Controller;
+use crate::state_lock::lengthy;
 
 /// How often a request redoes what has conflicted, before it leaves that to the loops.
 const TRIES_PER_REQUEST: usize = 3;
@@ -82,7 +82,7 @@ pub(crate) async fn run(controller: &Controller) {
 pub(crate) async fn act_now(controller: &Controller) -> ApiResult<()> {
     act(controller).await?;
     // A step that gives a copy up is held back at first.
-    let survivors = crate::disks::questions::await_answers(controller).await;
+    let survivors = await_answers(controller).await;
     if survivors.is_empty() {
         return Ok(());
     }
@@ -90,13 +90,10 @@ pub(crate) async fn act_now(controller: &Controller) -> ApiResult<()> {
         let disks = survivors
             .iter()
             .filter_map(|at| Some(&cluster.copy_report(at)?.disk));
-        let groups = cluster
-            .catalog
-            .records(disks)
-            .map(|it| crate::store::Group::of(it));
+        let groups = cluster.catalog.records(disks).map(|it| Group::of(it));
         controller
             .agenda
-            .wake(groups.map(super::agenda::Subject::Group).collect());
+            .wake(groups.map(reconciler::Subject::Group).collect());
     });
     act(controller).await
 }
@@ -403,8 +400,8 @@ impl Outcome {
                 let replacing = record.standby.iter().flat_map(|it| &it.replacement);
                 replacements.extend(replacing.map(|at| {
                     // Silence is the replacement's fault only if the owner is in a state to send.
-                    let is_failing = cluster.is_serving(record)
-                        && standbys::is_out_of_service(cluster, record, at);
+                    let is_failing =
+                        cluster.is_serving(record) && is_out_of_service(cluster, record, at);
                     (record.id, at.clone(), is_failing)
                 }));
             }
@@ -422,4 +419,30 @@ impl Outcome {
         std::mem::swap(&mut fleet.waiting, &mut self.waiting);
         std::mem::swap(&mut fleet.waiting_machines, &mut self.waiting_machines);
     }
+}
+
+/// Gives the hosts time to answer the open questions, and returns the copies that those are about.
+pub(crate) async fn await_answers(controller: &Controller) -> Vec<CopyLocation> {
+    let mut asked = Vec::new();
+    controller.read_briefly(|cluster| {
+        for (host, of_host) in &cluster.questions.lists.lock().open {
+            let recent = of_host.iter().filter(|(_, it)| it.is_open(cluster));
+            asked.extend(recent.map(|(&(copy, _), it)| {
+                (
+                    CopyLocation {
+                        host: host.clone(),
+                        copy,
+                    },
+                    *it,
+                )
+            }));
+        }
+    });
+    let are_over = |cluster: &Cluster| {
+        (asked.iter())
+            .all(|(at, it)| it.is_examined(cluster, at) || cluster.now - it.asked_at >= UP_SECONDS)
+    };
+    let limit = Duration::from_secs_f64(UP_SECONDS);
+    controller.wait_at_most(limit, are_over).await;
+    asked.into_iter().map(|(at, _)| at).collect()
 }

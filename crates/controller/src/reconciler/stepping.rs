@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
+use tidewater_cluster::fleet::{Fleet, Unprotected};
+use tidewater_cluster::reading::ITEMS_PER_HOLD;
+use tidewater_cluster::store::{Group, RegistryUpdate};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_policy::reconciler::Subject;
+use tidewater_policy::reconciler::step::{Note, step};
 use tidewater_registry::Revision;
 use tokio::sync::MutexGuard;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::agenda::Subject;
-use super::step::{Note, step};
 use super::sweep::Sweep;
-use crate::cluster::Cluster;
+use crate::agenda::Term;
 use crate::controller::Controller;
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::{Fleet, Seconds, Unprotected};
-use crate::reading::{ITEMS_PER_HOLD, lengthy};
-use crate::store::{Group, RegistryUpdate};
+use crate::state_lock::lengthy;
 
 /// About how long a small pass waits for the registry, which is no reason to rest. The value is a judgement.
 const COMMIT_TIME: Duration = Duration::from_millis(10);
@@ -24,15 +25,6 @@ const REST_MAX: Duration = Duration::from_millis(100);
 /// How many disks a new leader looks at before it has any report. Each other one is woken by its hosts' first
 /// reports, or by their silence.
 const FIRST_DISKS_MAX: usize = 16 * ITEMS_PER_HOLD;
-
-/// A period in which the leader has seen every change. An election, a reloaded catalog, a pause of the process and a
-/// new generation or version each begin another, in which everything is looked at once.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Term {
-    clock: u64,
-    listening_since: Seconds,
-    generation_since: Seconds,
-}
 
 /// What one pass has decided.
 #[derive(Default)]
@@ -220,16 +212,6 @@ fn take_notes(fleet: &mut Fleet, notes: Vec<Note>) {
                     .insert(disk, Unprotected { since, obstacle });
             }
             Note::Protected(disk) => drop(fleet.unprotected.remove(&disk)),
-        }
-    }
-}
-
-impl Term {
-    fn of(fleet: &Fleet) -> Self {
-        Self {
-            clock: fleet.stamp().clock,
-            listening_since: fleet.listening_since,
-            generation_since: fleet.generation_since,
         }
     }
 }

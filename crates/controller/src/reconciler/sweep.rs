@@ -5,14 +5,14 @@ use std::ops::Bound;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewater_cluster::Cluster;
+use tidewater_cluster::reading::ITEMS_PER_HOLD;
 use tidewater_ownership::HostName;
+use tidewater_policy::reconciler::Subject;
+use tidewater_policy::reconciler::step::{groups_on, step};
 use tokio::time::Instant;
 
-use super::agenda::Subject;
-use super::step::{groups_on, step};
-use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::reading::ITEMS_PER_HOLD;
 
 /// The time between two slices. A fleet with 60,000 copies is then swept in four minutes.
 const SLICE_INTERVAL: Duration = Duration::from_secs(1);

@@ -4,13 +4,12 @@
 
 use tidewater_api::agent::{CopyReport, Report, StandbyReport};
 use tidewater_api::nova::NovaReport;
+use tidewater_cluster::Cluster;
+use tidewater_cluster::store::{Catalog, CatalogChange, Group};
 use tidewater_ownership::{DiskRecord, HostName};
-
-use super::agenda::Subject;
-use super::step::groups_on;
-use crate::cluster::Cluster;
-use crate::intents;
-use crate::store::{Catalog, CatalogChange, Group};
+use tidewater_policy::intents;
+use tidewater_policy::reconciler::Subject;
+use tidewater_policy::reconciler::step::groups_on;
 
 /// The subjects that `change` affects. The catalog already contains it.
 pub(crate) fn of_change(cluster: &Cluster, change: &CatalogChange) -> Vec<Subject> {

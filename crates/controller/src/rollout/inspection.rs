@@ -6,34 +6,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_cluster::fleet::{Inspection, Seconds, UP_SECONDS};
+use tidewater_cluster::store::rollouts::Stage;
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
+use tidewater_policy::rollout::are_witnesses_heard;
 use tidewater_registry::Revision;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::entries::Stage;
-use super::facts::are_witnesses_heard;
-use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::{Seconds, UP_SECONDS};
 
 /// A port that takes longer than this to answer is closed. It allows for one lost packet.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between two tries of one port. It is a judgement.
 const INTERVAL_SECONDS: Seconds = 0.5;
-
-/// The latest look that this leader has had at a host.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Inspection {
-    /// The version of the host's turn.
-    pub(super) turn: Revision,
-    /// When the leader first looked at the host in that turn. Only later reports count.
-    pub(super) began: Seconds,
-    pub(super) is_port_open: bool,
-    ended: Seconds,
-}
 
 /// The inspections that are under way.
 #[derive(Debug, Default)]

@@ -1,46 +1,191 @@
-//! Rollouts, which empty, patch and refill a fleet's hosts, a few at a time.
+//! The leader's loops that carry out the decisions of [`tidewater_policy::rollout`].
 //!
-//! - `entries` is what the registry holds, and `stored` is the catalog's copy of that.
-//! - `machine` is the pure state machine of a rollout and its hosts' *turns*.
-//! - `facts` reads from the reports what that machine needs to know of a host, and `update` makes a transaction of
-//!   its result.
-//! - `baseline` is what a host must have again after its patch, and `inspection` gathers new evidence of that.
-//! - `steering` gives the scheduler its `input`, and stores its choices of destinations as `puts`.
-//! - `standbys` excuses the standbys that stay on a host through its reboot.
-//! - `stops` ends the rollouts of a registry that has gone back.
-//! - `strays` returns the disks that the scheduler has no home for.
-//! - `task` runs all of that on the leader. `view` and `alerts` show it, with its `outlook`.
-//!
-//! No controller runs a patch, or knows what it is. A host is only *handed out*, to whoever asks for it.
+//! One loop advances the hosts' turns, with the new evidence that `inspection` gathers. The other is `steering`, which asks the
+//! `scheduler` what to do next. That has a `search` for a better strategy run meanwhile, and learns `speeds` as moves end.
 
-mod alerts;
-mod baseline;
-mod entries;
-mod facts;
-mod input;
 mod inspection;
-mod machine;
-mod outlook;
-mod puts;
-mod standbys;
-mod start;
+mod scheduler;
+mod search;
+mod speeds;
 mod steering;
-mod stops;
-mod stored;
-mod strays;
-mod task;
-mod update;
-mod view;
 
-pub(crate) use alerts::{announce, check_rollouts, is_hindered};
-pub(crate) use baseline::Baseline;
-pub(crate) use entries::{JourneyEntry, RolloutEntry, Roster, Sequence, Stage, Turn};
-pub(crate) use facts::{draft, facts};
-pub(crate) use inspection::{Inspection, inspect_if_failed};
-pub(crate) use outlook::Outlook;
-pub(crate) use start::{propose, store};
-pub(crate) use steering::dry_run;
-pub(crate) use stops::{ended_by_restore, has_taken_effect, last_stop, recall_stop};
-pub(crate) use stored::{RolloutChange, Rollouts, Stored};
-pub(crate) use task::{Signals, change, run};
-pub(crate) use view::{show, summary};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_cluster::store::RegistryUpdate;
+use tidewater_cluster::{ApiResult, Cluster};
+use tidewater_policy::rollout::{self, Draft, facts, update};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::inspection::Inspector;
+pub(crate) use self::inspection::inspect_if_failed;
+use self::scheduler::Scheduler;
+pub(crate) use self::steering::dry_run;
+use crate::controller::{Caller, Controller};
+use crate::store::RETRY_DELAY;
+
+/// How often each loop runs without a cause, for timeouts, windows and estimates. It is a judgement.
+const TICK: Duration = Duration::from_millis(250);
+/// After each look at the state, a loop rests this many times as long. In a large fleet something changes all the
+/// time, and the loops must leave the lock and the processors to others.
+const REST_PER_WORK: u32 = 10;
+
+/// Carries out a request, which `command` makes of the rollout `id`.
+pub(crate) async fn change(
+    controller: &Controller,
+    caller: &Caller,
+    id: &str,
+    command: impl Fn(&Cluster, &mut Draft) -> ApiResult<()>,
+) -> ApiResult<()> {
+    let _guard = controller.rollouts.changing.lock().await;
+    let decision = |cluster: &Cluster| {
+        let mut draft = rollout::draft(cluster, cluster.catalog.rollouts.get(id)?);
+        command(cluster, &mut draft)?;
+        let going_down = draft.hosts_going_down();
+        let update = update::of(cluster, draft);
+        Ok((
+            rollout::expect_sound_owners(cluster, update, &going_down)?,
+            (),
+        ))
+    };
+    controller.decide(caller, decision).await
+}
+
+/// Stores the update that `step` decides on the leader's own authority, if it decides one.
+pub(super) async fn commit(
+    controller: &Controller,
+    step: impl FnOnce(&Cluster) -> Option<RegistryUpdate>,
+) -> ApiResult<()> {
+    let _guard = controller.rollouts.changing.lock().await;
+    match controller.read(step) {
+        Some(update) => controller.commit_all(vec![update], "rollout").await,
+        None => Ok(()),
+    }
+}
+
+/// Runs for as long as this controller leads. The loops have tasks of their own, so that they never delay a failover.
+pub(crate) async fn run(controller: &Arc<Controller>) {
+    let mut loops = JoinSet::new();
+    loops.spawn(keep_advancing(Arc::clone(controller)));
+    loops.spawn(keep_steering(Arc::clone(controller)));
+    loops.join_all().await;
+}
+
+async fn keep_advancing(controller: Arc<Controller>) {
+    let mut inspector = Inspector::default();
+    loop {
+        let work = advance(&controller).await;
+        inspector.tend(&controller);
+        rest(work).await;
+        timeout(TICK, controller.rollouts.news.notified())
+            .await
+            .ok();
+    }
+}
+
+/// Advances every turn that can be, and returns how long it took to decide that.
+async fn advance(controller: &Controller) -> ApiResult<Duration> {
+    let began = Instant::now();
+    let (ids, excuses) = controller.read(|cluster| {
+        let ids = cluster
+            .catalog
+            .rollouts
+            .active()
+            .map(|it| it.id().to_owned());
+        (Vec::from_iter(ids), rollout::excuses(cluster))
+    });
+    let mut work = began.elapsed();
+    controller.commit_all(excuses, "rollout").await?;
+    for id in ids {
+        let step = |cluster: &Cluster| {
+            let began = Instant::now();
+            let stored = cluster.catalog.rollouts.get(&id).ok()?;
+            let mut draft = rollout::draft(cluster, stored);
+            draft.advance(|host| facts(cluster, stored, host));
+            work += began.elapsed();
+            (!draft.is_unchanged()).then(|| update::of(cluster, draft))
+        };
+        commit(controller, step).await?;
+    }
+    Ok(work)
+}
+
+async fn keep_steering(controller: Arc<Controller>) {
+    let mut schedulers = BTreeMap::<String, Scheduler>::new();
+    let mut reconciled = controller.reconciled.subscribe();
+    loop {
+        let ids = controller.read(steering::in_need);
+        schedulers.retain(|id, _| ids.contains(id));
+        let round = async {
+            let mut work = Duration::ZERO;
+            for id in &ids {
+                work += steering::steer(&controller, id, schedulers.entry(id.clone()).or_default())
+                    .await?;
+            }
+            commit(&controller, |it| {
+                update::expired(it, controller.config.keep_history)
+            })
+            .await?;
+            Ok(work)
+        };
+        rest(round.await).await;
+        tokio::select! {
+            _ = reconciled.changed(), if !ids.is_empty() => {}
+            () = controller.rollouts.replan.notified() => {}
+            () = sleep(TICK) => {}
+        }
+    }
+}
+
+async fn rest(work: ApiResult<Duration>) {
+    match work {
+        Ok(work) => sleep((work * REST_PER_WORK).min(TICK)).await,
+        Err(error) => {
+            tracing::warn!(%error, "cannot go on with the rollouts");
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::Store;
+    use jiff::Timestamp;
+    use tidewater_api::RolloutOptions;
+    use tidewater_cluster::store::Catalog;
+    use tidewater_cluster::store::rollouts::{RolloutEntry, Roster};
+    use tidewater_policy::rollout::ROSTER_BYTES_MAX;
+
+    #[tokio::test]
+    async fn the_largest_roster_is_stored_in_one_transaction_and_read_back() {
+        const HOSTS: usize = ROSTER_BYTES_MAX / 66;
+        const { assert!(HOSTS > 15_000) };
+        let directory = tempfile::tempdir().unwrap();
+        let registry = tidewater_registry::open(directory.path().to_str().unwrap(), None);
+        let store = Store {
+            registry: registry.await.unwrap(),
+        };
+        let roster = Roster(
+            (0..HOSTS)
+                .map(|number| format!("h{number:062}").parse().unwrap())
+                .collect(),
+        );
+        let entry = RolloutEntry::new(
+            "r".into(),
+            RolloutOptions::default(),
+            "anyone",
+            Timestamp::now(),
+        );
+        let update = RegistryUpdate::new(None).put("r", &entry).put("r", &roster);
+        store.commit(update, "test").await.unwrap();
+
+        let mut catalog = Catalog::default();
+        for entry in store.registry.list("").await.unwrap().entries {
+            catalog.apply(&entry.key, Some(&entry.value), entry.version);
+        }
+        assert_eq!(catalog.rollouts.get("r").unwrap().hosts_left(), HOSTS);
+    }
+}

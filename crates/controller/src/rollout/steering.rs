@@ -4,19 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::{Rollout, RolloutState};
+use tidewater_cluster::store::rollouts::{Parts, RolloutEntry, Roster, Stage, Stored};
+use tidewater_cluster::store::{RegistryUpdate, Versioned};
+use tidewater_cluster::{ApiResult, Cluster, State};
+use tidewater_policy::rollout::{
+    self, Draft, Source, TURNS_PER_STEP_MAX, input, outlook, puts, strays, update,
+};
+use tidewater_policy::schedule::Roll;
 use tokio::time::Instant;
 
-use super::entries::{RolloutEntry, Roster, Stage};
-use super::machine::{Draft, TURNS_PER_STEP_MAX};
-use super::outlook::outlook;
-use super::stored::{Parts, Source, Stored};
-use super::task::commit;
-use super::{input, puts, strays, update, view};
-use crate::cluster::{Cluster, State};
+use super::commit;
+use super::scheduler::Scheduler;
 use crate::controller::Controller;
-use crate::failure::ApiResult;
-use crate::schedule::{Roll, Scheduler};
-use crate::store::{RegistryUpdate, Versioned};
 
 /// What would become of a rollout that is not stored.
 pub(crate) async fn dry_run(
@@ -34,7 +33,7 @@ pub(crate) async fn dry_run(
     let outlook = outlook(controller, source, next)?;
     Ok(Rollout {
         dry_run: true,
-        ..view::whole(controller, source, Some(&outlook))?
+        ..rollout::whole(controller, source, Some(&outlook))?
     })
 }
 
@@ -125,7 +124,7 @@ async fn step(
     commit(controller, |cluster| {
         decide(
             cluster,
-            super::draft(cluster, cluster.catalog.rollouts.get(id).ok()?),
+            rollout::draft(cluster, cluster.catalog.rollouts.get(id).ok()?),
         )
     })
     .await

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tidewater_cluster::fleet;
+use tidewater_cluster::store::{
+    self, DecodeError, Entry, Generation, HEAD, Incompatible, MoveEntry,
+};
+use tidewater_policy::rollout;
 use tidewater_registry::{Outcome, Registry, Transaction};
 use tidewater_transport::Security;
-
-use super::compatibility::{self, DecodeError, Incompatible};
-use super::entries::{Entry, Generation, HEAD, MoveEntry};
 
 /// The version of the backup document.
 const FORMAT: u32 = 2;
@@ -71,7 +73,7 @@ fn has_open_figures(entry: &tidewater_registry::Entry) -> bool {
             .ok()?
             .ending
     };
-    is_move && ending().is_some_and(|it| !it.are_stats_final && crate::fleet::is_recent(&it))
+    is_move && ending().is_some_and(|it| !it.are_stats_final && fleet::is_recent(&it))
 }
 
 /// Fills the empty store at `location` from the JSON of a backup. The first controller to start
@@ -92,7 +94,7 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
     }
     let generation_key = Generation::key(Generation::ID);
     let json = entries.remove(&generation_key);
-    let decoded = json.map(|json| compatibility::decode_stored_generation(json.get().as_bytes()));
+    let decoded = json.map(|json| store::decode_stored_generation(json.get().as_bytes()));
     let mut generation: Generation = match decoded {
         Some(Ok(generation)) => generation,
         Some(Err(DecodeError::Incompatible(why))) => return Err(RestoreError::Incompatible(why)),
@@ -101,7 +103,7 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
     generation.identity = "a backup".to_owned();
     entries.retain(|key, json| !is_move_under_way(key, json));
     for (key, json) in &mut entries {
-        if let Some(ended) = crate::rollout::ended_by_restore(key, json) {
+        if let Some(ended) = rollout::ended_by_restore(key, json) {
             *json = ended;
         }
     }

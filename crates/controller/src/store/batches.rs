@@ -4,10 +4,11 @@
 //! with thousands of updates. So independent ones share a transaction (`journal/scale.md`).
 
 use futures_util::{StreamExt, stream};
+use tidewater_cluster::ApiResult;
+use tidewater_cluster::store::RegistryUpdate;
 use tidewater_registry::Revision;
 
-use super::{RegistryUpdate, Store};
-use crate::failure::ApiResult;
+use super::Store;
 
 /// How many transactions one batch of updates, or all claims together, may have in flight. The
 /// value is a judgement, and was not measured.
@@ -104,7 +105,7 @@ mod tests {
     use tidewater_ownership::{DiskId, DiskName};
 
     use super::*;
-    use crate::store::NameEntry;
+    use tidewater_cluster::store::NameEntry;
 
     #[tokio::test]
     async fn an_update_that_conflicts_does_not_take_its_group_with_it() {

@@ -1,55 +1,24 @@
-//! The controllers' durable state, which lives in the registry.
+//! Reads and writes the registry itself. [`tidewater_cluster::store`] has the types of its entries.
 //!
-//! The registry is a key-value store with transactions. `entries` gives each key a type.
-//! [`Catalog`] is a controller's cached copy of all entries. A [`RegistryUpdate`] is a transaction
-//! that takes effect only if the entries that it was decided from are unchanged. [`Store`] reads
-//! single entries, commits updates and begins generations.
-//!
-//! A *generation* is a period in which the registry cannot have gone backwards. A new one begins
-//! with each *run* of the store, which is to say whenever the store has started cold.
+//! [`Store`] reads single entries, commits updates and begins generations. `batches` commits many updates at once, and
+//! `backup` copies the whole registry out and back.
 
 mod backup;
 mod batches;
-mod catalog;
-mod compatibility;
-mod edit;
-mod entries;
-mod evacuations;
-mod failovers;
-mod homes;
-mod hosts;
-mod intents;
-mod loads;
-mod log;
-mod machines;
-mod rules;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use backup::Backup;
-pub use backup::{RestoreError, restore};
-pub(crate) use batches::COMMITS_AT_ONCE;
-pub(crate) use catalog::{Catalog, CatalogChange, KeyChange, decode as decode_change};
-use compatibility::DecodeError;
-pub use compatibility::Incompatible;
-use edit::Note;
-pub(crate) use edit::{RegistryUpdate, ReportedFigures};
-pub use entries::revoked_controllers_prefix;
-pub(crate) use entries::*;
-pub(crate) use evacuations::EvacuationEntry;
-pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};
-pub(crate) use homes::{Home, HomesEntry};
-pub(crate) use intents::{Avoid, Group, Intent, Producer, Put, Wish};
-pub(crate) use log::{EventsEntry, OrderEntry, log_entry_id};
-pub(crate) use machines::{
-    Adoption, Failure, Migration, NamedMachine, Settling, Stage, Succession, VmEntry,
+use tidewater_cluster::store::{
+    self, DecodeError, Entry, Generation, HEAD, Incompatible, Note, RegistryUpdate, Versioned,
 };
-pub(crate) use rules::{GroupEntry, RulesEntry};
+use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_registry::{Outcome, Registry, Revision};
 use tidewater_version::Version;
 
-use crate::failure::{ApiError, ApiResult};
+pub(crate) use self::backup::Backup;
+pub use self::backup::{RestoreError, restore};
+pub(crate) use self::batches::COMMITS_AT_ONCE;
 
 /// Generations are numbered by the clock, in milliseconds. A host that names one more than ten years
 /// ahead is not trusted, because it could otherwise use up the numbers. The margin is a judgement.
@@ -58,7 +27,7 @@ const GENERATION_LEAP_MAX: u64 = 10 * 365 * 24 * 3600 * 1000;
 /// The delay after a failed read of the registry. The value is a judgement, and was not measured.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Typed access to the registry itself, which bypasses the [`Catalog`].
+/// Typed access to the registry itself, which bypasses the `Catalog`.
 #[derive(Clone, Debug)]
 pub(crate) struct Store {
     pub registry: Arc<dyn Registry>,
@@ -155,7 +124,7 @@ impl Store {
     pub(crate) async fn check_cluster_version(&self) -> Result<(), Incompatible> {
         let key = Generation::key(Generation::ID);
         let entry = self.registry.get(&key).await.ok().flatten();
-        match entry.map(|entry| compatibility::decode::<Generation>(&key, &entry.value)) {
+        match entry.map(|entry| store::decode::<Generation>(&key, &entry.value)) {
             Some(Err(DecodeError::Incompatible(why))) => Err(why),
             _ => Ok(()),
         }
@@ -166,7 +135,7 @@ impl Store {
         let entry = self.registry.get(&Generation::key(Generation::ID)).await?;
         Ok(entry.and_then(|entry| {
             // Loading the registry reports an entry that cannot be used.
-            let value = compatibility::decode_stored_generation(&entry.value).ok()?;
+            let value = store::decode_stored_generation(&entry.value).ok()?;
             let version = entry.version;
             (value.cluster_version.needs_a_stop()).then_some(Versioned { value, version })
         }))
@@ -240,7 +209,7 @@ impl Store {
 }
 
 fn decode<T: Entry>(entry: tidewater_registry::Entry) -> ApiResult<Versioned<T>> {
-    let value = compatibility::decode(&entry.key, &entry.value).map_err(|error| match error {
+    let value = store::decode(&entry.key, &entry.value).map_err(|error| match error {
         DecodeError::Incompatible(why) => ApiError::unavailable(why),
         DecodeError::Damaged(error) => ApiError::unavailable(format!(
             "cannot read the entry {} ({error}). Restore the registry from a backup",

@@ -1,7 +1,8 @@
 //! Stands for election as the leader, and tracks which other controller leads in the meantime.
 
 use std::cmp::Ordering;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_api::wire::base_url;

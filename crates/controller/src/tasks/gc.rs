@@ -10,20 +10,21 @@ use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::RegistryMark;
+use tidewater_cluster::fleet::FRESH_SECONDS;
+use tidewater_cluster::reading::{Cursor, Reader};
+use tidewater_cluster::store::{
+    self, Entry, FailoverEntry, HighWaterMarksEntry, HomesEntry, Intent, MoveEntry, RegistryUpdate,
+    RequestEntry, ScrubEntry, Tombstone,
+};
+use tidewater_cluster::{Cluster, State, clock};
 use tidewater_ownership::{HostName, Position};
+use tidewater_policy::disks::reclaiming;
+use tidewater_policy::facts::standbys;
+use tidewater_policy::{intents, moves, vms};
 use tidewater_registry::Transaction;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, State};
 use crate::controller::Controller;
-use crate::fleet::FRESH_SECONDS;
-use crate::reading::Cursor;
-use crate::reading::Reader;
-use crate::store::{
-    Entry, FailoverEntry, HighWaterMarksEntry, HomesEntry, Intent, MoveEntry, RegistryUpdate,
-    RequestEntry, ScrubEntry, Tombstone,
-};
-use crate::{capacity, clock, intents, moves, standbys, vms};
 
 /// The period of the loop. It and the multiples below are judgements, and were not measured.
 const TICK: Duration = Duration::from_millis(500);
@@ -53,9 +54,9 @@ pub(super) async fn run(controller: &Controller) {
                 expiring.extend(retaining.next(&cluster.catalog.index.retaining));
                 updates.extend(expired_results(cluster));
             }
-            updates.extend(capacity::expired_copies(
+            updates.extend(reclaiming::expired_copies(
                 cluster,
-                capacity::Retention {
+                reclaiming::Retention {
                     abandoned: controller.config.keep_abandoned,
                     stale: controller.config.keep_stale,
                 },
@@ -229,8 +230,7 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     ));
     // Rules outlast their VM only if its last disks were deleted at the same moment.
     let unused = (catalog.rules.vms()).filter(|vm| catalog.of_vm(vm).next().is_none());
-    updates
-        .extend(unused.map(|vm| crate::placement::forget_rules(catalog, cluster.new_update(), vm)));
+    updates.extend(unused.map(|vm| store::forget_rules(catalog, cluster.new_update(), vm)));
     // A host that reports does this for its own machines at once.
     let diskless = (catalog.machines.all()).filter(|(vm, _)| catalog.of_vm(vm).next().is_none());
     updates.extend(diskless.map(|(vm, _)| vms::forget_machine(cluster, vm)));

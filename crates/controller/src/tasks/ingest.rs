@@ -5,15 +5,16 @@
 //! when it had fallen behind.
 
 use tidewater_api::agent::{Receipt, Report};
+use tidewater_cluster::State;
+use tidewater_cluster::store::HostEntry;
 use tidewater_ownership::HostName;
+use tidewater_policy::facts::proofs;
+use tidewater_policy::{capacity, reminders, roll_call};
 
-use crate::cluster::State;
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
-use crate::reading::lengthy;
 use crate::reconciler::wakeups;
-use crate::roll_call;
-use crate::store::HostEntry;
+use crate::state_lock::lengthy;
 
 /// In a larger fleet, hosts with idle standbys report once a second and not twice. That halves the
 /// controllers' load, and adds up to half a second to an idle disk's lag (`journal/scale.md`).
@@ -57,12 +58,12 @@ fn receive(
     host: &HostName,
     report: Report,
 ) -> IngestResult {
-    let is_reminder = roll_call::recall(&state.current(), host, &report).is_some();
+    let is_reminder = reminders::recall(&state.current(), host, &report).is_some();
     if is_reminder {
         state.fleet.reminded_at = state.fleet.now();
     }
     let is_entry_outdated = is_reminder
-        || roll_call::comes_to_need_proofs(&state.current(), host, &report)
+        || proofs::comes_to_need_proofs(&state.current(), host, &report)
         || roll_call::forgotten_arrivals(&state.catalog, &report)
             .next()
             .is_some();
@@ -82,10 +83,10 @@ fn receive(
             .is_none_or(|earlier| !earlier.is_base_of(&report));
     let mut standing = None;
     if !wants_every_copy {
-        standing = roll_call::standing_for(catalog, host, &report);
+        standing = reminders::standing_for(catalog, host, &report);
         // The registry may also have forgotten that this directory has lost the name and got it back.
         let has_later_tenure = standing.is_some_and(|own| {
-            roll_call::proven_standing(catalog, host, &report)
+            reminders::proven_standing(catalog, host, &report)
                 .is_some_and(|it| it.tenure > own.tenure)
         });
         let is_registered = catalog.hosts.get(host).is_some_and(|entry| {
@@ -134,7 +135,7 @@ fn receive(
     };
     IngestResult::Answered(Receipt {
         fill_limit: is_filling
-            .then(|| crate::capacity::fill_limit(&state.current(), host))
+            .then(|| capacity::fill_limit(&state.current(), host))
             .flatten(),
         ..receipt
     })

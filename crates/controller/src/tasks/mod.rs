@@ -2,22 +2,32 @@
 //!
 //! Every controller caches the registry (`registry_watch`), applies the reports that reach it
 //! (`ingest`) and stands for election (`election`). The leader also collects garbage (`gc`), and runs
-//! the loops of the subjects.
+//! one loop for each subject, which commits what [`tidewater_policy`] decides about that.
 //!
 //! Safety does not depend on there being only one leader. Every write is conditional on what it was
 //! decided from, so a leader that has been replaced without knowing it does no harm.
 
+pub(crate) mod alerting;
+mod announcing;
+mod comparing;
+mod control_plane;
 mod election;
+mod event_log;
+mod failovers;
 mod gc;
+mod granting;
 mod ingest;
 mod old_registry;
+mod questions;
+mod reclaiming;
 mod registry_watch;
+mod roll_calls;
+mod scrubbing;
+mod stalls;
 
-pub(crate) use election::await_resignation;
-pub(crate) use gc::deletions;
-
+pub(crate) use self::election::await_resignation;
 use crate::controller::Controller;
-use crate::{failover, monitoring, moves, reconciler, roll_call, standbys};
+use crate::reconciler::{planning, stepping};
 
 /// Runs all background tasks. It never returns, and dropping it stops them.
 pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
@@ -34,16 +44,16 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
         // tasks end with the term.
         let mut others = tokio::task::JoinSet::new();
         let it = controller.clone();
-        others.spawn(async move { reconciler::stepping::run(&it).await });
+        others.spawn(async move { stepping::run(&it).await });
         let it = controller.clone();
-        others.spawn(async move { reconciler::planning::run(&it).await });
+        others.spawn(async move { planning::run(&it).await });
         let it = controller.clone();
-        others.spawn(async move { crate::disks::questions::keep_asking(&it).await });
+        others.spawn(async move { questions::keep_asking(&it).await });
         others.spawn(keep_house(controller.clone()));
         tokio::join!(
             others.join_all(),
-            roll_call::task::run(controller),
-            failover::task::run(controller),
+            roll_calls::run(controller),
+            failovers::run(controller),
         );
     })
     .await;
@@ -52,15 +62,15 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
 async fn keep_house(controller: std::sync::Arc<Controller>) {
     let controller = &controller;
     tokio::join!(
-        moves::granting::run(controller),
-        moves::comparing::run(controller),
-        standbys::scrubbing_task::run(controller),
-        crate::capacity::reclaiming::run(controller),
-        monitoring::alerting::run(controller),
-        crate::events::storing::run(controller),
-        crate::hosts::control_plane::run(controller),
+        granting::run(controller),
+        comparing::run(controller),
+        scrubbing::run(controller),
+        reclaiming::run(controller),
+        alerting::run(controller),
+        event_log::run(controller),
+        control_plane::run(controller),
         crate::rollout::run(controller),
-        crate::intents::stalls::run(controller),
+        stalls::run(controller),
         crate::exposure::run(controller),
         gc::run(controller)
     );

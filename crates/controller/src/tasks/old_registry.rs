@@ -7,11 +7,11 @@
 
 use std::time::Duration;
 
+use tidewater_cluster::ApiResult;
 use tidewater_version::Version;
 use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
-use crate::failure::ApiResult;
 use crate::store::RETRY_DELAY;
 
 /// How long no old daemon must have called. Their agents report at least once a second.

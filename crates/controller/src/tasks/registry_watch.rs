@@ -6,16 +6,17 @@
 
 use std::time::Duration;
 
+use tidewater_cluster::ApiError;
+use tidewater_cluster::store::{Catalog, CatalogChange, Entry, Generation, Incompatible};
+use tidewater_policy::monitoring::events;
 use tidewater_registry::{Change, Changes, Revision, Watch};
 use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
 use crate::exposure;
-use crate::failure::ApiError;
-use crate::monitoring;
-use crate::reading::lengthy;
-use crate::reconciler;
-use crate::store::{Catalog, CatalogChange, Entry, Generation, Incompatible, RETRY_DELAY};
+use crate::reconciler::wakeups;
+use crate::state_lock::lengthy;
+use crate::store::RETRY_DELAY;
 
 /// How often the registry is asked whether it has started cold, which costs two small reads. The
 /// value is a judgement, and was not measured.
@@ -165,9 +166,9 @@ fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> 
             for change in &applied {
                 controller
                     .agenda
-                    .wake(reconciler::wakeups::of_change(&state.current(), change));
+                    .wake(wakeups::of_change(&state.current(), change));
             }
-            let wakeups = monitoring::events::apply_changes(&mut state, applied);
+            let wakeups = events::apply_changes(&mut state, applied);
             controller.notify(&wakeups.hosts);
             if wakeups.rollouts {
                 controller.rollouts.news.notify_one();

@@ -7,19 +7,18 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use tidewater_api::{AttachOptions, Attachment, DetachOptions, Disk, Handover};
+use tidewater_cluster::store::Versioned;
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{
     AttachmentNumber, Change, DiskId, DiskName, DiskRecord, HostName, Refusal,
 };
+use tidewater_policy::disks::{self, attachments};
+use tidewater_policy::{checks, views, vms};
 use utoipa_axum::routes;
 
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::disks::{self, attachments};
-use crate::failure::{ApiError, ApiResult};
 use crate::http::openstack;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::store::Versioned;
-use crate::{checks, nova, vms};
 
 /// The most disks that one transaction of the registry can hand over.
 const HANDOVER_DISKS_MAX: usize = 100;
@@ -84,7 +83,7 @@ async fn attach_disk(
         let made = made.expect("a host that is attached has an attachment");
         let edit = match &record.vm {
             Some(vm) if openstack::is_cinder(&caller) && made.is_holder() => {
-                edit.and(nova::note_attachment(cluster, vm, &host))
+                edit.and(vms::note_attachment(cluster, vm, &host))
             }
             _ => edit,
         };
@@ -191,7 +190,7 @@ pub(in crate::http) fn ready_attachment(
         socket,
         nbd_socket,
         nbd_socket_uri: format!("nbd+unix:///{nbd_export}?socket={path}"),
-        nbd_uri: disks::uri(cluster, host, &nbd_export),
+        nbd_uri: views::uri(cluster, host, &nbd_export),
         nbd_address: entry.registration.nbd_address.clone(),
         nbd_export,
         nbd_tls: cluster.uses_tls,
@@ -232,7 +231,7 @@ async fn until_enforced(controller: &Controller, disks: &[&DiskName]) -> ApiResu
         let record = cluster.record(disk).map_err(ApiError::unavailable)?;
         let owner = &record.owner.host;
         match cluster.are_fences_enforced(record) {
-            true => Ok(disks::disk(cluster, record)),
+            true => Ok(views::disk(cluster, record)),
             false => Err(ApiError::unavailable(format!(
                 "the change to {disk} is in the registry, but its owner {owner} has not confirmed it, so the \
                  old guest may still write. Start the agent on {owner} or promote the standby, and run \
@@ -300,5 +299,5 @@ async fn detach_disk(
         })
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_decided).await;
-    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(views::disk(cluster, cluster.record(&disk)?))))
 }

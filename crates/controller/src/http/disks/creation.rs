@@ -9,20 +9,18 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::{Extension, Json};
 use tidewater_api::{CreateDisk, Disk, ImportDisk};
+use tidewater_cluster::store::RegistryUpdate;
+use tidewater_cluster::{ApiError, ApiResult, Cluster, hung_drive_of_fill, hung_drive_of_unmade};
 use tidewater_device::is_disk_size;
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, Epoch, Origin};
+use tidewater_policy::changes::new_copy_on;
+use tidewater_policy::disks::{self, NewDisk, new_record};
+use tidewater_policy::{capacity, checks, placement};
 use tokio::time::Instant;
 use utoipa_axum::routes;
 
-use crate::changes::new_copy_on;
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::disks::{self, NewDisk, new_record};
-use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::placement;
-use crate::store::RegistryUpdate;
-use crate::{checks, hosts};
 
 /// Linux's `PATH_MAX`.
 const PATH_BYTES_MAX: usize = 4096;
@@ -96,7 +94,7 @@ async fn import_disk(
         let (origin, vm) = (origin_of(&request), request.vm.clone());
         let record = new_record(cluster, name.clone(), 0, origin, owner.clone(), vm)?;
         checks::expect_usable(cluster, host)?;
-        crate::capacity::expect_may_provision(cluster, host, 0)?;
+        capacity::expect_may_provision(cluster, host, 0)?;
         placed(cluster, &record)
     });
     await_created(&controller, id.await?, name).await.map(Json)
@@ -169,13 +167,13 @@ pub(in crate::http) async fn await_created(
         Some(record) if record.epoch > Epoch::UNINITIALIZED => Some(Ok(())),
         Some(record) if !record.deleted => checks::expect_responsive(cluster, &record.owner)
             .err()
-            .or_else(|| hosts::hung_drive_of_fill(cluster, record).map(ApiError::unavailable))
+            .or_else(|| hung_drive_of_fill(cluster, record).map(ApiError::unavailable))
             .or_else(|| {
                 let is_raw = matches!(record.origin, Origin::Import { .. } | Origin::Raw { .. });
                 let is_quick = (record.origin == Origin::Zeroes && !record.provisioning.is_thick())
                     || (is_raw && cluster.filling(record).is_none());
                 (began.elapsed() > OPENING_TIME && is_quick).then_some(())?;
-                hosts::hung_drive_of_unmade(cluster, &record.owner).map(ApiError::unavailable)
+                hung_drive_of_unmade(cluster, &record.owner).map(ApiError::unavailable)
             })
             .map(Err),
         _ => {

@@ -11,17 +11,16 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use parking_lot::Mutex;
 use tidewater_api::{DeleteOptions, Disk};
+use tidewater_cluster::fleet::Seconds;
+use tidewater_cluster::{ApiError, ApiResult, Cluster, owner_flaw};
 use tidewater_ownership::{
     Change, CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Origin, Role,
 };
+use tidewater_policy::{disks, views, vms};
 
 use super::in_use::{await_guest_counts, expect_unused};
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::Seconds;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Shared};
-use crate::{disks, vms};
 
 /// How long the owner's host gets to report before the disk is deleted without its word. It is asked to do so at once,
 /// and would within a second anyway.
@@ -127,12 +126,12 @@ pub(super) async fn delete_disk(
         }
         let changes = disks::deletion(cluster, record, asked.is_owner_away(cluster, record));
         // Unless more than its silence is known against the owner, its word is enough to release these.
-        let is_only_silent = disks::owner_flaw(cluster, record).is_none();
+        let is_only_silent = owner_flaw(cluster, record).is_none();
         *for_silence.lock() = Vec::from_iter(changes.iter().filter_map(|change| match change {
             Change::Keep { location, .. } if is_only_silent => Some(location.copy),
             _ => None,
         }));
-        Ok((disks::revise(cluster, record, &changes)?, disks::disk(cluster, record)))
+        Ok((disks::revise(cluster, record, &changes)?, views::disk(cluster, record)))
     });
     let deleted: Disk = decision.await?;
     let for_silence = for_silence.into_inner();

@@ -4,16 +4,16 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use tidewater_api::{Disk, ForceStart};
+use tidewater_cluster::store::{RegistryUpdate, Versioned};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskName, DiskRecord, HostName};
+use tidewater_policy::facts::units;
+use tidewater_policy::roll_call::{self, Absentees};
+use tidewater_policy::{disks, views};
 use utoipa_axum::routes;
 
-use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::roll_call::{self, Absentees};
-use crate::store::{RegistryUpdate, Versioned};
-use crate::{disks, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(force_start_disk))
@@ -42,7 +42,7 @@ async fn force_start_disk(
         let update = forced_start(cluster, record, host)?;
         match disks::why_start_tears(cluster, record, host).filter(|_| !request.own_point) {
             Some(why) => {
-                let recovery = standbys::vm_recovery_command(cluster, record);
+                let recovery = units::vm_recovery_command(cluster, record);
                 let recovery = recovery.map(|it| format!("`{it}` makes new disks from one instant. "));
                 Err(ApiError::conflict(format!(
                     "cannot force {disk} to start: {why}. {}To start it all the same, add --own-point",
@@ -63,7 +63,7 @@ async fn force_start_disk(
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_serving).await;
     controller
-        .read_current(|cluster| Ok(disks::disk(cluster, cluster.record(&disk)?)))
+        .read_current(|cluster| Ok(views::disk(cluster, cluster.record(&disk)?)))
         .await
         .map(Json)
 }

@@ -6,11 +6,10 @@
 
 use std::time::Duration;
 
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskName, DiskRecord, HostName};
 
-use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::failure::{ApiError, ApiResult};
 
 /// How long to wait for new reports. Hosts report every second, and a silent one counts as down
 /// after five, so by this time each has done one or the other.

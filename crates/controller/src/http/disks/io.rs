@@ -9,13 +9,13 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{Disk, DiskLoad, DiskStats, GuestStats, LimitDisk};
+use tidewater_cluster::{ApiError, Cluster};
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
+use tidewater_policy::disks::{self, load};
+use tidewater_policy::views;
 use utoipa_axum::routes;
 
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::disks::{self, load};
-use crate::failure::ApiError;
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Routes, Shared};
 
@@ -62,7 +62,7 @@ async fn limit_disk(
     if !controller.wait_at_most(OWNER_TIMEOUT, has_heard).await {
         return Err(unconfirmed());
     }
-    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(views::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// The counters of the requests that the disk's owner has served. They start again at zero when the

@@ -1,25 +1,25 @@
 //! The calls on disks. This module shows them, and its submodules do the rest.
 
-pub(super) mod attachments;
-pub(super) mod backups;
-pub(super) mod creation;
+pub(crate) mod attachments;
+pub(crate) mod backups;
+pub(crate) mod creation;
 mod deletion;
-pub(super) mod force_start;
+pub(crate) mod force_start;
 mod in_use;
-pub(super) mod io;
-pub(super) mod names;
-pub(super) mod recovery;
-pub(super) mod resizing;
-pub(super) mod verification;
+pub(crate) mod io;
+pub(crate) mod names;
+pub(crate) mod recovery;
+pub(crate) mod resizing;
+pub(crate) mod verification;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use tidewater_api::{Disk, DiskFilter, Page, Paging};
 use tidewater_ownership::{DiskName, DiskRecord, HostName, Role};
+use tidewater_policy::{checks, views};
 use utoipa_axum::routes;
 
-use crate::http::reply::{Reply, Routes, Shared, after, page};
-use crate::{checks, disks};
+use super::reply::{Reply, Routes, Shared, after, page};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -62,7 +62,7 @@ async fn list_disks(
             .filter(|record| matches(record, &filter));
         Ok(page(
             &paging,
-            records.map(|record| disks::disk(cluster, record)),
+            records.map(|record| views::disk(cluster, record)),
             |disk| disk.name.to_string(),
         ))
     });

@@ -3,13 +3,13 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::Disk;
+use tidewater_cluster::{ApiError, own_name};
 use tidewater_ownership::DiskName;
+use tidewater_policy::{disks, roll_call, views};
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
-use crate::failure::ApiError;
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::{disks, roll_call};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(restore_name))
@@ -27,7 +27,7 @@ async fn restore_name(
     controller.await_hosts().await;
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
-        let name = roll_call::own_name(cluster, record).ok_or_else(|| {
+        let name = own_name(cluster, record).ok_or_else(|| {
             ApiError::conflict(format!(
                 "{disk} has its own name. This command is for a disk that is listed as NAME.ID"
             ))
@@ -41,7 +41,7 @@ async fn restore_name(
         renamed.name = name.clone();
         let update = disks::revoke_successors(cluster, cluster.new_update(), record, &name);
         let update = roll_call::rename(cluster, update, record, name);
-        Ok((update, disks::disk(cluster, &renamed)))
+        Ok((update, views::disk(cluster, &renamed)))
     });
     let disk = decision.await?;
     // A revocation's time is rounded up, and must cover nothing that is issued after the answer.

@@ -5,20 +5,20 @@ use axum::{Extension, Json};
 use jiff::Timestamp;
 use tidewater_api::agent::CopyState;
 use tidewater_api::{CopyRole, DiscardOptions, Disk, MoveState, RecoverDisk, RecoveredFrom};
+use tidewater_cluster::store::{RegistryUpdate, Versioned};
+use tidewater_cluster::{ApiError, ApiResult, Cluster, Flaw, clock, flaws, owner_flaw_beside};
 use tidewater_ownership::{
     Change, CopyLocation, DiskName, DiskRecord, HostName, KeepReason, Origin, Retired,
 };
+use tidewater_policy::changes::{keep, new_copy_on};
+use tidewater_policy::checks;
+use tidewater_policy::disks::{self, Condition, Remnant};
+use tidewater_policy::facts::standbys;
 use utoipa_axum::routes;
 
 use super::creation::{await_created, insertion};
-use crate::changes::{keep, new_copy_on};
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::disks::{Condition, Remnant};
-use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::store::{RegistryUpdate, Versioned};
-use crate::{checks, clock, disks, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -155,7 +155,7 @@ async fn discard_copy(
             _ if force => Err(ApiError::not_found(format!(
                 "{host} has no stale copy of {disk}. Leave out --force to discard the one that is kept"
             ))),
-            Change::Discard { copy } if disks::owner_flaw_beside(cluster, record, copy).is_some() => {
+            Change::Discard { copy } if owner_flaw_beside(cluster, record, copy).is_some() => {
                 disks::revise(cluster, record, &[change]).map_err(|mut refusal| {
                     refusal.0.message += ", or pass --force to give up what only that copy has";
                     refusal
@@ -333,12 +333,11 @@ fn choose_copy<'a>(
 fn obstacle(cluster: &Cluster, record: &DiskRecord, source: &Remnant) -> Option<String> {
     let host = &source.location.host;
     // A replica that is seeded over an older image may have the only readable version of a block.
-    let is_owner_damaged = disks::flaws(cluster, record, &record.owner).any(disks::Flaw::is_damage);
+    let is_owner_damaged = flaws(cluster, record, &record.owner).any(Flaw::is_damage);
     let is_needless = match is_being_filled(source) {
         true => !cluster.is_owner_lost(record) && !record.is_written_off() && !is_owner_damaged,
         false => {
-            !source.is_kept
-                && disks::owner_flaw_beside(cluster, record, source.location.copy).is_none()
+            !source.is_kept && owner_flaw_beside(cluster, record, source.location.copy).is_none()
         }
     };
     let why = match source.condition {

@@ -5,16 +5,17 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{Disk, ProvisionDisk, ResizeDisk, StandbyState};
+use tidewater_cluster::store::RegistryUpdate;
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord};
+use tidewater_policy::{capacity, checks, views};
 use utoipa_axum::routes;
 
 use super::creation::check_size;
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::http::openstack;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::{capacity, checks, disks, standbys};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -93,7 +94,7 @@ async fn resize_disk(
     controller
         .wait_at_most(REPORT_TIMEOUT, standby_has_grown)
         .await;
-    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(views::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// Makes a disk thin, thick or sparse. A disk that becomes thick takes its space at once, and one that ceases
@@ -123,7 +124,7 @@ async fn provision_disk(
             "{disk} is to be thick, but its host has yet to confirm that it has taken the space"
         )));
     }
-    controller.read(|cluster| Ok(Json(disks::disk(cluster, cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(views::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// The update that makes any `first` change and then `change` to `disk`, if its hosts have room for the result.
@@ -132,8 +133,8 @@ fn revise_within_room(
     caller: &Caller,
     disk: &DiskName,
     change: Change,
-) -> ApiResult<crate::store::RegistryUpdate> {
-    crate::http::openstack::revise_despite_move(cluster, caller, cluster.record(disk)?, |record| {
+) -> ApiResult<RegistryUpdate> {
+    openstack::revise_despite_move(cluster, caller, cluster.record(disk)?, |record| {
         if let Ok(after) = record.apply(&change, 0) {
             capacity::expect_room_to_become(cluster, record, &after.record)?;
         }
@@ -150,7 +151,7 @@ fn revise_within_room(
 }
 
 fn has_current_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
-    standbys::standby(cluster, record).is_some_and(|standby| standby.state == StandbyState::Current)
+    views::standby(cluster, record).is_some_and(|standby| standby.state == StandbyState::Current)
 }
 
 /// Asks the hosts of the owner and the replicas whether their file systems allow an image of

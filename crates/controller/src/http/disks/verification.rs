@@ -6,15 +6,15 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::{HostTask, Verified};
 use tidewater_api::{Verification, VerifyOptions};
+use tidewater_cluster::fleet::HEARING_SECONDS;
+use tidewater_cluster::{ApiError, ApiResult, Cluster, owner_flaw};
 use tidewater_ownership::{Change, CopyLocation, Difference, DiskName};
+use tidewater_policy::facts::standbys::{active_replacement, is_limping};
+use tidewater_policy::{checks, disks, standbys};
 
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
-use crate::fleet::HEARING_SECONDS;
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Shared};
-use crate::{checks, disks, standbys};
 
 /// A promotion gives its comparison this long, and the time to read the disk's data at the rate below. An owner
 /// that is slower may be the very reason for the promotion. Both values are judgements.
@@ -80,10 +80,10 @@ pub(in crate::http) async fn compare_before_promotion(
         cluster.catalog.named(disk).is_some_and(|record| {
             cluster.is_serving(record)
                 && cluster.has_reported_since(&record.owner.host, cluster.now - HEARING_SECONDS)
-                && disks::owner_flaw(cluster, record).is_none()
+                && owner_flaw(cluster, record).is_none()
                 && record.foreground_move().is_none()
                 && standbys::check_promotion(cluster, record, true)
-                    .is_ok_and(|standby| !standbys::is_limping(cluster, record, standby))
+                    .is_ok_and(|standby| !is_limping(cluster, record, standby))
         })
     };
     let shared = (caller.request).map(|id| (id, disk.clone(), false));
@@ -187,7 +187,7 @@ async fn verify(
     if let Some(bytes) = bytes_unreadable.filter(|_| equal) {
         return Err(refuse(&Verified::only_unreadable(bytes)));
     }
-    if let Some(new) = standbys::active_replacement(&before)
+    if let Some(new) = active_replacement(&before)
         && equal
         && before.queued_promotion().is_some()
         && compared.iter().all(|it| it.copy != new.copy)

@@ -3,15 +3,14 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{CordonDrive, Host, RetireDrive};
+use tidewater_cluster::store::RegistryUpdate;
+use tidewater_cluster::{ApiError, ApiResult, Cluster, find_drive, reported_drives};
 use tidewater_ownership::{CopyLocation, DiskRecord, DriveId, HostName, Role};
+use tidewater_policy::{capacity, disks, hosts, views};
 use utoipa_axum::routes;
 
-use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::store::RegistryUpdate;
-use crate::{disks, hosts};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -29,9 +28,9 @@ async fn cordon_drive(
     Json(request): Json<CordonDrive>,
 ) -> Reply<Host> {
     let decision = controller.decide(&caller, |cluster| {
-        let drive = hosts::find_drive(cluster, &host, &request.drive)?;
+        let drive = find_drive(cluster, &host, &request.drive)?;
         if let Some(intent) =
-            crate::capacity::emptying(cluster, &host, drive).filter(|_| !request.cordoned)
+            capacity::emptying(cluster, &host, drive).filter(|_| !request.cordoned)
         {
             return Err(ApiError::conflict(format!(
                 "that drive is being emptied. Cancel {intent} first"
@@ -49,7 +48,7 @@ async fn cordon_drive(
         ))
     });
     decision.await?;
-    let show = |cluster: &Cluster| Ok(hosts::host(cluster, &host, cluster.host_entry(&host)?));
+    let show = |cluster: &Cluster| Ok(views::host(cluster, &host, cluster.host_entry(&host)?));
     controller.read_current(show).await.map(Json)
 }
 
@@ -85,7 +84,7 @@ async fn retire_drive(
         Ok((update.note(format!("drive {id} of {host} is retired")), ()))
     });
     decision.await?;
-    let show = |cluster: &Cluster| Ok(hosts::host(cluster, &host, cluster.host_entry(&host)?));
+    let show = |cluster: &Cluster| Ok(views::host(cluster, &host, cluster.host_entry(&host)?));
     controller.read_current(show).await.map(Json)
 }
 
@@ -100,11 +99,11 @@ fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult
     if !cluster.is_up(host) {
         return Err(refuse(format!("{host} is down. Start its agent first")));
     }
-    let mut drives = hosts::reported_drives(cluster, host).iter();
+    let mut drives = reported_drives(cluster, host).iter();
     if !drives.any(|drive| drive.id == Some(id) && drive.problem.is_none()) {
         return Ok(cluster.new_update());
     }
-    if crate::capacity::awaits_relocation(cluster, host, id) {
+    if capacity::awaits_relocation(cluster, host, id) {
         return Err(refuse(
             "a copy is on its way there from another drive. Empty this drive first".to_owned(),
         ));

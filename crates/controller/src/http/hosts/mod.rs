@@ -1,9 +1,9 @@
 //! The calls on hosts. This module shows and cordons them, and its submodules do the rest.
 
-pub(super) mod drives;
-pub(super) mod racks;
-pub(super) mod removal;
-pub(super) mod waivers;
+pub(crate) mod drives;
+pub(crate) mod racks;
+pub(crate) mod removal;
+pub(crate) mod waivers;
 
 use std::time::Duration;
 
@@ -11,16 +11,16 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::libvirt::Task;
 use tidewater_api::{Host, HostFilter, Page, Paging};
+use tidewater_cluster::store::Hold;
+use tidewater_cluster::{ApiError, Cluster};
 use tidewater_ownership::HostName;
+use tidewater_policy::power_off::{self, control_plane};
+use tidewater_policy::{checks, hosts, views};
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
-use crate::cluster::Cluster;
+use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
 use crate::controller::{Caller, Controller};
-use crate::failure::ApiError;
-use crate::hosts::Hold;
-use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
-use crate::{checks, hosts};
 
 /// How long to wait for a report that is known to be new. That takes two, and they come a second apart.
 const NEXT_REPORT_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -56,7 +56,7 @@ async fn list_hosts(
         });
         Ok(page(
             &paging,
-            hosts.map(|(name, entry)| hosts::host(cluster, name, entry)),
+            hosts.map(|(name, entry)| views::host(cluster, name, entry)),
             |host| host.name.to_string(),
         ))
     });
@@ -69,14 +69,12 @@ async fn list_hosts(
     responses((status = OK, body = Host)))]
 async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Reply<Host> {
     controller.await_hosts().await;
-    if let Some(question) =
-        controller.read_briefly(|it| hosts::control_plane::question_about(it, &host))
-    {
+    if let Some(question) = controller.read_briefly(|it| control_plane::question_about(it, &host)) {
         let fleet = &mut controller.state.write().fleet;
         fleet.power_off_questions.insert(host.clone(), question);
     }
     let asked_at = controller.read(|cluster| cluster.now);
-    let is_unsafe = |cluster: &Cluster| !hosts::is_safe_to_power_off(cluster, &host);
+    let is_unsafe = |cluster: &Cluster| !views::is_safe_to_power_off(cluster, &host);
     let needs_nova = controller.read(|it| it.nova_host(&host).is_some() && !is_unsafe(it));
     let nova_asked_at = match needs_nova {
         true => controller.state.write().fleet.ask_nova(&host),
@@ -90,7 +88,7 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
     let report =
         controller.wait_at_most(NEXT_REPORT_TIMEOUT, |it| has_reported(it) || is_unsafe(it));
     let survey = async {
-        controller.read(|cluster| hosts::has_libvirt(cluster, &host) && !is_unsafe(cluster))
+        controller.read(|cluster| power_off::has_libvirt(cluster, &host) && !is_unsafe(cluster))
             && matches!(
                 timeout(REPORT_TIMEOUT, controller.ask_libvirt(&host, Task::Survey)).await,
                 Ok(Ok(_))
@@ -100,15 +98,15 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
     if needs_nova && is_answered {
         controller.state.write().fleet.close_nova_question(&host);
     }
-    let note = |cluster: &Cluster| hosts::control_plane::note_answer(cluster, &host);
+    let note = |cluster: &Cluster| control_plane::note_answer(cluster, &host);
     if let Some(update) = controller.read(|cluster| note(cluster).filter(|_| !is_unsafe(cluster))) {
         controller.commit_all(vec![update], "power-off").await?;
     }
     let shown = controller.read_current(|cluster| {
-        let listed = hosts::host(cluster, &host, cluster.host_entry(&host)?);
-        let mut unsafe_reasons = hosts::unsafe_reasons(cluster, &host);
+        let listed = views::host(cluster, &host, cluster.host_entry(&host)?);
+        let mut unsafe_reasons = views::unsafe_reasons(cluster, &host);
         let is_current =
-            has_reported(cluster) && (is_surveyed || !hosts::has_libvirt(cluster, &host));
+            has_reported(cluster) && (is_surveyed || !power_off::has_libvirt(cluster, &host));
         if unsafe_reasons.is_empty() && (!is_current || note(cluster).is_some()) {
             unsafe_reasons.push(match cluster.has_asked_nova_since(&host, nova_asked_at) {
                 true => "its next report is late".to_owned(),
@@ -178,7 +176,7 @@ async fn set_cordon(
             .new_update()
             .replace(host, Some(entry), &changed)
             .note(note);
-        Ok((edit, hosts::host(cluster, host, &changed)))
+        Ok((edit, views::host(cluster, host, &changed)))
     });
     decision.await.map(Json)
 }

@@ -3,14 +3,14 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{Rack, SetRate};
+use tidewater_cluster::ApiError;
+use tidewater_cluster::store::RackEntry;
 use tidewater_ownership::HostName;
+use tidewater_policy::{checks, views};
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
-use crate::failure::ApiError;
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::store::RackEntry;
-use crate::{checks, hosts};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -22,7 +22,7 @@ pub(in crate::http) fn routes() -> Routes {
 #[utoipa::path(get, path = "/v1/racks", tag = "hosts", responses((status = OK, body = [Rack])))]
 async fn list_racks(State(controller): Shared) -> Reply<Vec<Rack>> {
     controller
-        .read_current(|cluster| Ok(Json(hosts::racks(cluster))))
+        .read_current(|cluster| Ok(Json(views::racks(cluster))))
         .await
 }
 
@@ -55,7 +55,7 @@ async fn set_rack_uplink(
             ),
             None => cluster.new_update().delete::<RackEntry>(name),
         };
-        let hosts = hosts::racks(cluster)
+        let hosts = views::racks(cluster)
             .iter()
             .find(|rack| rack.name == name)
             .map_or(0, |rack| rack.hosts);

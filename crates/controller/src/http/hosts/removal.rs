@@ -7,16 +7,15 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::Host;
+use tidewater_cluster::store::{HighWaterMarksEntry, HostEntry, RegistryUpdate, Waiver};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_policy::{checks, hosts, views};
 use tokio::time::Instant;
 use utoipa_axum::routes;
 
-use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Caller, pause_for_answer};
-use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::store::{HighWaterMarksEntry, HostEntry, RegistryUpdate, Waiver};
-use crate::{checks, hosts};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(remove_host))
@@ -76,7 +75,7 @@ async fn remove_host(
             .delete::<HighWaterMarksEntry>(&host);
         Ok((
             edit.note(format!("{host} is removed")),
-            hosts::host(cluster, &host, entry),
+            views::host(cluster, &host, entry),
         ))
     });
     decision.await.map(Json)

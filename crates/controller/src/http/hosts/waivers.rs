@@ -5,16 +5,15 @@ use std::collections::BTreeSet;
 use axum::extract::State;
 use axum::{Extension, Json};
 use tidewater_api::Waive;
+use tidewater_cluster::store::Waiver;
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
+use tidewater_policy::checks;
 use tidewater_registry::Transaction;
 use utoipa_axum::routes;
 
-use crate::checks;
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::store::Waiver;
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(waive_hosts))

@@ -6,16 +6,15 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::libvirt::{LocalDisk, Task};
 use tidewater_api::{AdoptVm, Vm};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskName, HostName, Origin};
+use tidewater_policy::changes::new_copy_on;
+use tidewater_policy::{checks, disks, views, vms};
 use utoipa_axum::routes;
 
-use crate::changes::new_copy_on;
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
 use crate::http::disks::creation::{check_size, insertion};
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::{checks, disks, vms};
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(adopt_vm, cancel_adoption))
@@ -40,7 +39,7 @@ async fn adopt_vm(
         let entry = cluster.catalog.machines.get(vm);
         Ok(entry
             .and_then(|it| it.adopting())
-            .map(|_| vms::vm(cluster, vm)))
+            .map(|_| views::vm(cluster, vm)))
     });
     if let Some(shown) = under_way.await? {
         return Ok(Json(shown));
@@ -68,7 +67,7 @@ async fn adopt_vm(
         Ok((vms::begin_adoption(cluster, vm, &host, &local, create)?, ()))
     });
     decision.await?;
-    Ok(Json(controller.read(|cluster| vms::vm(cluster, vm))))
+    Ok(Json(controller.read(|cluster| views::vm(cluster, vm))))
 }
 
 /// Tells the host to stop an adoption. Its state stays `running`, and a disk may still be switched over, until
@@ -83,7 +82,7 @@ async fn cancel_adoption(
 ) -> Reply<Vm> {
     let cancel = |cluster: &Cluster| Ok((vms::cancel_adoption(cluster, &vm)?, ()));
     controller.decide(&caller, cancel).await?;
-    Ok(Json(controller.read(|cluster| vms::vm(cluster, &vm))))
+    Ok(Json(controller.read(|cluster| views::vm(cluster, &vm))))
 }
 
 /// Asks libvirt on `host` which of the domain's disks are to be adopted.

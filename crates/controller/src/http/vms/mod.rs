@@ -9,16 +9,17 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use futures_util::future::join_all;
 use tidewater_api::{Disk, Evacuation, MoveVm, Page, Paging, RestartVm, SetVm, Vm, VmFilter};
+use tidewater_cluster::ApiError;
 use tidewater_ownership::{Change, DiskName};
+use tidewater_policy::facts::machines;
+use tidewater_policy::{checks, placement, views, vms};
 use utoipa_axum::routes;
 
+use super::destination::await_sizes;
+use super::evacuations::plan_and_show;
+use super::openstack::revise_despite_move;
+use super::reply::{Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
-use crate::failure::ApiError;
-use crate::http::destination::await_sizes;
-use crate::http::evacuations::plan_and_show;
-use crate::http::openstack::revise_despite_move;
-use crate::http::reply::{Reply, Routes, Shared, after, page};
-use crate::{checks, vms};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -43,7 +44,7 @@ async fn list_vms(
     let range = after(&paging, |cursor| Some(cursor.to_owned()))?;
     controller.await_libvirt().await;
     let listed = controller.read_current(|cluster| {
-        let on_host = (filter.host.as_ref()).map(|host| vms::vms_on(cluster, host));
+        let on_host = (filter.host.as_ref()).map(|host| machines::vms_on(cluster, host));
         let vms = (cluster.catalog.vm_names(range))
             .filter(|name| name.starts_with(filter.prefix.as_deref().unwrap_or_default()))
             .filter(|name| {
@@ -51,7 +52,7 @@ async fn list_vms(
                     .as_ref()
                     .is_none_or(|vms| vms.contains(name.as_str()))
             })
-            .map(|name| vms::vm(cluster, name));
+            .map(|name| views::vm(cluster, name));
         Ok(Json(page(&paging, vms, |vm| vm.name.clone())))
     });
     listed.await
@@ -64,7 +65,7 @@ async fn show_vm(State(controller): Shared, Path(vm): Path<String>) -> Reply<Vm>
     controller.await_libvirt().await;
     let shown = controller.read_current(|cluster| {
         checks::expect_vm(cluster, &vm)?;
-        Ok(Json(vms::vm(cluster, &vm)))
+        Ok(Json(views::vm(cluster, &vm)))
     });
     shown.await
 }
@@ -82,9 +83,9 @@ async fn move_vm(
     let to = request.to.as_ref();
     controller.await_hosts().await;
     controller.await_libvirt().await;
-    let source = controller.read(|cluster| vms::vm_host(cluster, &vm).cloned());
+    let source = controller.read(|cluster| machines::vm_host(cluster, &vm).cloned());
     controller.examine_machines(source).await;
-    let disks = controller.read(|cluster| vms::vm(cluster, &vm).disks);
+    let disks = controller.read(|cluster| views::vm(cluster, &vm).disks);
     join_all(disks.iter().map(|disk| await_sizes(&controller, disk, to))).await;
     let decision = controller.decide(&caller, |cluster| {
         checks::expect_vm(cluster, &vm)?;
@@ -112,7 +113,7 @@ async fn restart_vm(
         Ok((vms::order_restart(cluster, &vm, &host)?, ()))
     });
     decision.await?;
-    Ok(Json(controller.read(|cluster| vms::vm(cluster, &vm))))
+    Ok(Json(controller.read(|cluster| views::vm(cluster, &vm))))
 }
 
 /// Makes a disk part of a VM, or of none. Refused while the disk is moving.
@@ -136,7 +137,7 @@ async fn set_vm(
                 let update = revise_despite_move(cluster, &caller, record, |_| {
                     Ok(vec![Change::SetVm(vm.clone())])
                 })?;
-                crate::placement::join(cluster, update, record, vm.as_deref())?
+                placement::join(cluster, update, record, vm.as_deref())?
             }
         };
         Ok((update, ()))

@@ -3,17 +3,16 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{AddStandby, Vm};
+use tidewater_cluster::store::Versioned;
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskRecord, HostName, Mode};
+use tidewater_planner::{self as planner, Unfit};
+use tidewater_policy::facts::units;
+use tidewater_policy::{checks, placement, standbys, views};
 
-use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::failure::{ApiError, ApiResult};
 use crate::http::destination;
 use crate::http::reply::{Reply, Shared};
-use crate::placement::{self, Unfit};
-use crate::store::Versioned;
-use crate::{checks, reconciler, standbys, vms};
-use tidewater_planner as planner;
 
 /// Gives every disk of the VM a standby on one host, and has those keep a point in common. Repeating the
 /// request adds the disks that the VM has gained, or moves the standbys to another host.
@@ -45,7 +44,7 @@ pub(super) async fn protect_vm(
         Ok((standbys::protect(cluster, &records, &host, mode)?, ()))
     });
     decision.await?;
-    Ok(Json(controller.read(|cluster| vms::vm(cluster, &vm))))
+    Ok(Json(controller.read(|cluster| views::vm(cluster, &vm))))
 }
 
 /// Checks that `to` can take the standbys. Without `to`, this keeps the host that has most of them already,
@@ -67,11 +66,11 @@ fn choose_host(
     let lacks_copy_on = |host: &HostName, record: &DiskRecord| {
         record.standby_locations().all(|at| at.host != *host)
     };
-    let Some(host) = to.or_else(|| standbys::standbys_host(records.iter().copied())) else {
+    let Some(host) = to.or_else(|| units::standbys_host(records.iter().copied())) else {
         let disks = Vec::from_iter(
             records
                 .iter()
-                .map(|record| reconciler::planner_disk(cluster, record)),
+                .map(|record| placement::planner_disk(cluster, record)),
         );
         let disks = Vec::from_iter(&disks);
         let place = |sites| planner::place_standbys(&sites, &disks);
@@ -84,10 +83,10 @@ fn choose_host(
         )));
     }
     let lacking = records.iter().filter(|record| lacks_copy_on(host, record));
-    let disks = Vec::from_iter(lacking.map(|record| reconciler::planner_disk(cluster, record)));
+    let disks = Vec::from_iter(lacking.map(|record| placement::planner_disk(cluster, record)));
     if !disks.is_empty() {
         checks::expect_usable(cluster, host)?;
-        let sites = reconciler::sites(cluster, [host].into_iter());
+        let sites = placement::sites(cluster, [host].into_iter());
         let verdict = sites.check_named(host, &Vec::from_iter(&disks), planner::Purpose::Standby);
         verdict.map_err(|why| match why {
             Unfit::Full => refuse(format!(

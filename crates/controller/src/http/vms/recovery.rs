@@ -11,20 +11,20 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{CopyRole, RecoverVm, RecoveredFrom, Vm};
+use tidewater_cluster::store::RegistryUpdate;
+use tidewater_cluster::{ApiError, ApiResult, Cluster, clock};
 use tidewater_ownership::{
     Change, CopyId, CopyLocation, Cut, DiskId, DiskName, DiskRecord, HostName, Origin, Role,
 };
+use tidewater_policy::changes::new_copy_on;
+use tidewater_policy::facts::{standbys, units};
+use tidewater_policy::{checks, disks, views};
 
-use crate::changes::new_copy_on;
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::disks::creation::{await_created, insertion};
 use crate::http::disks::recovery::recovered_size_bytes;
 use crate::http::reply::{Reply, Shared};
-use crate::store::RegistryUpdate;
-use crate::{checks, clock, disks, standbys, vms};
 
 /// How long to wait for a report that shows a common point, which a host that has just started or has just
 /// got one has yet to send. Hosts report every second.
@@ -42,7 +42,7 @@ pub(super) async fn recover_vm(
     controller.await_hosts().await;
     let is_reported = |cluster: &Cluster| {
         !choose_standby(cluster, &vm).is_ok_and(|(record, at)| {
-            cluster.is_up(&at.host) && standbys::lacks_common_point(cluster, record, at)
+            cluster.is_up(&at.host) && units::lacks_common_point(cluster, record, at)
         })
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_reported).await;
@@ -53,7 +53,7 @@ pub(super) async fn recover_vm(
         }
         let (record, standby) = choose_standby(cluster, &vm)?;
         if let Some((host, copies)) = promoted_point(cluster, record)
-            && (*host == standby.host || standbys::lacks_common_point(cluster, record, standby))
+            && (*host == standby.host || units::lacks_common_point(cluster, record, standby))
         {
             checks::expect_up(cluster, host)?;
             // No owner measures the age of such a point.
@@ -77,9 +77,9 @@ pub(super) async fn recover_vm(
                 taken_at,
             ));
         }
-        let copies = standbys::standbys_on(cluster, record, &standby.host).or_else(|| {
+        let copies = units::standbys_on(cluster, record, &standby.host).or_else(|| {
             // A disk that has joined the VM may have no standby there yet.
-            let there = standbys::unit(cluster, record).flat_map(|it| it.standby_locations());
+            let there = units::unit(cluster, record).flat_map(|it| it.standby_locations());
             let there = there.filter(|at| at.host == standby.host);
             (request.partial).then(|| there.map(|at| at.copy).collect())
         });
@@ -128,7 +128,7 @@ pub(super) async fn recover_vm(
         }
     }
     let recovered_from = Some(from);
-    let shown = controller.read(|cluster| vms::vm(cluster, request.new_name.as_str()));
+    let shown = controller.read(|cluster| views::vm(cluster, request.new_name.as_str()));
     Ok(Json(Vm {
         recovered_from,
         ..shown
@@ -163,7 +163,7 @@ fn holder<'a>(
 ) -> Option<&'a CopyLocation> {
     let is_standby = |at: &CopyLocation| record.role(at.copy) == Some(Role::Standby);
     possible_holders(record)
-        .chain(standbys::forgotten_holders(cluster, record))
+        .chain(units::forgotten_holders(cluster, record))
         .filter(|at| at.host == *host && !cluster.is_missing(at))
         .filter(|at| is_standby(at) || pinned_at(cluster, at).is_some())
         .max_by_key(|at| (pinned_at(cluster, at), is_standby(at)))
@@ -177,11 +177,11 @@ fn promoted_point<'a>(
 ) -> Option<(&'a HostName, Vec<CopyId>)> {
     let hosts = BTreeSet::from_iter(possible_holders(record).map(|at| &at.host));
     let points = hosts.into_iter().filter_map(|host| {
-        let holders = standbys::unit(cluster, record).map(|it| holder(cluster, it, host));
+        let holders = units::unit(cluster, record).map(|it| holder(cluster, it, host));
         let holders: Vec<_> = holders.collect::<Option<_>>()?;
         let taken_at = holders.iter().filter_map(|at| pinned_at(cluster, at)).min();
         let copies = Vec::from_iter(holders.iter().map(|at| at.copy));
-        let standbys = standbys::standbys_on(cluster, record, host);
+        let standbys = units::standbys_on(cluster, record, host);
         (standbys.as_ref() != Some(&copies)).then_some((taken_at, host, copies))
     });
     points.max().map(|(_, host, copies)| (host, copies))
@@ -190,7 +190,7 @@ fn promoted_point<'a>(
 /// The host with the newest common point of `vm` that the registry has forgotten, and the [`holder`]s there.
 fn forgotten_point<'a>(cluster: &'a Cluster, vm: &'a str) -> Option<(&'a HostName, Vec<CopyId>)> {
     let disks = || cluster.catalog.of_vm(vm);
-    let forgotten = disks().flat_map(|it| standbys::forgotten_holders(cluster, it));
+    let forgotten = disks().flat_map(|it| units::forgotten_holders(cluster, it));
     let newest = forgotten.max_by_key(|at| pinned_at(cluster, at))?;
     let mut known = disks().flat_map(|it| it.standby_locations());
     let host = known
@@ -219,7 +219,7 @@ fn choose_standby<'a>(
             (cluster.copy_report(at)).is_some_and(|it| it.common_point_taken_at.is_some());
         let is_seeded = standbys::is_seeded(cluster, record, at);
         (
-            standbys::lacks_common_point(cluster, record, at),
+            units::lacks_common_point(cluster, record, at),
             !has_point,
             !is_seeded,
         )
@@ -233,8 +233,8 @@ fn is_only_point(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation)
         let mut standbys = other.standby_locations();
         standbys.any(|at| at.host == standby.host && standbys::is_seeded(cluster, other, at))
     };
-    standbys::lacks_common_point(cluster, record, standby)
-        && standbys::unit(cluster, record).all(|it| it.id == record.id || !has_point_there(it))
+    units::lacks_common_point(cluster, record, standby)
+        && units::unit(cluster, record).all(|it| it.id == record.id || !has_point_there(it))
 }
 
 /// Has `host` hold the common point of its `standbys` open, until the returned handle is dropped.
@@ -292,7 +292,7 @@ fn new_disks(
     let mut disks = Vec::new();
     for old in cluster.catalog.of_vm(vm) {
         let is_member = !old.protected_with.is_empty()
-            || standbys::forgotten_holders(cluster, old).next().is_some();
+            || units::forgotten_holders(cluster, old).next().is_some();
         let is_in_point = is_member && cut.is_none_or(|cut| cut.disks.contains(&old.id));
         let is_chosen = |at: &CopyLocation| {
             standbys.contains(&at.copy) && old.standby_locations().any(|it| it == at)

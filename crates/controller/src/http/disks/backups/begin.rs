@@ -10,15 +10,14 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use tidewater_api::agent::{BackupExport, HostTask};
 use tidewater_api::{BackupDisk, BackupSubject, BeginBackup, BegunBackup, backup_export};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{BackupChange, BackupId, Change, DiskRecord, VmBackup};
+use tidewater_policy::{changes, checks, disks, views, vms};
 
 use super::{records_of, revise_each};
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Shared};
-use crate::{changes, checks, disks};
 
 /// How much overwritten data an export may keep, unless the request says otherwise. It is a judgement.
 /// If all of it is in scattered blocks, its index takes about 200 MB of memory.
@@ -61,7 +60,7 @@ pub(super) async fn begin_backup(
         });
         let shown = disks.iter().map(|(record, export)| BackupDisk {
             disk: record.name.clone(),
-            uri: disks::uri(
+            uri: views::uri(
                 cluster,
                 &export.exporter.host,
                 backup_export(&record.name, *id),
@@ -145,7 +144,7 @@ fn check(cluster: &Cluster, request: &BeginBackup) -> ApiResult<Vec<DiskRecord>>
         )));
     }
     for record in &records {
-        if let Some(why) = crate::vms::why_guest_differs(cluster, record) {
+        if let Some(why) = vms::why_guest_differs(cluster, record) {
             return Err(ApiError::conflict(format!(
                 "cannot back up {}: {why}",
                 record.name

@@ -7,13 +7,12 @@ use axum::{Extension, Json};
 use futures_util::future::{join_all, try_join_all};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{BackupSubject, EndBackup, EndedBackup, GivenUpExport};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{Backup, BackupChange, BackupState, CopyLocation, DiskRecord};
+use tidewater_policy::checks;
 
 use super::{records_of, revise_each};
-use crate::checks;
-use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState, TASKS_PER_HOST_MAX};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Shared};
 

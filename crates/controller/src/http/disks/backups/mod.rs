@@ -7,16 +7,15 @@ use axum::Json;
 use axum::extract::{Path, State};
 use futures_util::future::join_all;
 use tidewater_api::{BackupSubject, ListedBackup, backup_export};
+use tidewater_cluster::store::RegistryUpdate;
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{
     BackupChange, BackupState, Change, CopyLocation, DiskId, DiskName, DiskRecord,
 };
+use tidewater_policy::{checks, disks, views};
 use utoipa_axum::routes;
 
-use crate::cluster::Cluster;
-use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{Reply, Routes, Shared};
-use crate::store::RegistryUpdate;
-use crate::{checks, disks};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -45,7 +44,7 @@ async fn list_backups(
             BackupState::Open(_) | BackupState::GivenUp => "given_up",
         };
         let uri = |at: &CopyLocation| {
-            controller.read_briefly(|it| disks::uri(it, &at.host, backup_export(&disk, backup.id)))
+            controller.read_briefly(|it| views::uri(it, &at.host, backup_export(&disk, backup.id)))
         };
         ListedBackup {
             name: backup.name.clone(),

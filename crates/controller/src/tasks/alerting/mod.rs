@@ -1,0 +1,122 @@
+//! Checks the alerts twice a second, and pushes them to each configured Alertmanager.
+
+mod pushing;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tidewater_cluster::Cluster;
+use tidewater_cluster::reading::Reader;
+use tidewater_policy::monitoring::watchlist::{self, Watchlist};
+use tidewater_policy::monitoring::{self, can_judge, events};
+use tidewater_policy::placement;
+use tidewater_policy::power_off::control_plane;
+use tokio::time::sleep;
+
+use self::pushing::push;
+use super::announcing;
+use crate::controller::Controller;
+
+/// How often the alerts are checked. It is a judgement: a tenth of the lag at which a standby's
+/// alert fires.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often the store is asked for its troubles. This outlasts an election in etcd.
+const REGISTRY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Runs for as long as this controller leads.
+pub(crate) async fn run(controller: &Arc<Controller>) {
+    let check = async {
+        loop {
+            // A large fleet's check has a thread of its own, so that it and planning do not delay each other.
+            let controller = Arc::clone(controller);
+            let checked = tokio::task::spawn_blocking(move || refresh_alerts(&controller));
+            checked.await.ok();
+            sleep(CHECK_INTERVAL).await;
+        }
+    };
+    let pushes = controller
+        .config
+        .alertmanagers
+        .iter()
+        .map(|url| push(controller, url));
+    tokio::join!(check, check_registry(controller), join_all(pushes));
+}
+
+/// Keeps the fleet's `registry_troubles` current. Trouble counts only once it has been found
+/// twice in a row, because every election in etcd fails some requests.
+async fn check_registry(controller: &Controller) {
+    let mut was_troubled = false;
+    loop {
+        let mut troubles = controller.store.registry.troubles().await;
+        troubles.retain(|it| {
+            !controller.read_briefly(|cluster| control_plane::is_planned_trouble(cluster, it))
+        });
+        let is_troubled = !troubles.is_empty();
+        // The first verdict lets inherited alerts end, some of which only an inspection raises.
+        if !is_troubled && controller.read_briefly(|it| it.fleet.registry_troubles.is_none()) {
+            crate::exposure::inspect(controller).await;
+        }
+        if was_troubled || !is_troubled {
+            controller.state.write().fleet.registry_troubles = Some(troubles);
+        }
+        was_troubled = is_troubled;
+        sleep(REGISTRY_CHECK_INTERVAL).await;
+    }
+}
+
+/// Checks the alerts now, and stores the result in the fleet.
+pub(crate) fn refresh_alerts(controller: &Controller) {
+    let mut checks = controller.alerting.lock();
+    *checks += 1;
+    let (clock, now, hosts) = {
+        let state = &mut *controller.state.write();
+        state.fleet.notice_pause();
+        let now = state.fleet.now();
+        let previews = std::mem::take(&mut *controller.inbox.previews.lock());
+        for (host, preview) in previews {
+            state.fleet.apply_preview(&state.catalog, &host, preview);
+        }
+        (
+            state.fleet.stamp().clock,
+            now,
+            watchlist::take_hosts(state, *checks),
+        )
+    };
+    // All is judged as of that moment, however long this check waits for the lock. What can be judged is decided
+    // first, so that the checks see every report which that counts on.
+    let judged = controller.read(|cluster| {
+        let unchecked = cluster.fleet.unchecked_alerts.iter();
+        BTreeSet::from_iter(
+            unchecked
+                .filter(|key| can_judge(&Cluster { now, ..*cluster }, key))
+                .cloned(),
+        )
+    });
+    announcing::announce_hosts(controller, &hosts);
+    let own_expiry = controller.security.expires_at();
+    let mut firing = controller.read(|it| monitoring::firing(&Cluster { now, ..*it }, own_expiry));
+    crate::exposure::check(controller, &mut firing);
+    let mut list = Watchlist::default();
+    controller.read_in_slices(&hosts, |cluster, hosts| {
+        hosts.iter().for_each(|host| list.add(cluster, host));
+        monitoring::check_hosts(&Cluster { now, ..*cluster }, hosts, &mut firing);
+    });
+    let protected = Vec::from_iter(list.protected.iter().copied());
+    controller.read_in_slices(&protected, |cluster, disks| {
+        monitoring::check_standbys(&Cluster { now, ..*cluster }, disks, &mut firing);
+    });
+    let with_rules = Vec::from_iter(list.vms.iter().cloned());
+    controller.read_in_slices(&with_rules, |cluster, vms| {
+        placement::check_rules(cluster, vms, &mut firing);
+    });
+    let mut state = controller.state.write();
+    if state.leading && state.fleet.stamp().clock == clock {
+        list.carry_over(&mut state, &firing);
+        events::set_alerts(&mut state, firing, &judged);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,107 @@
+//! Keeps the certificates of a disk's guests from opening a later disk of its name.
+//!
+//! A new disk's id says when its name was last freed, and agents refuse it to any older certificate. So a deletion adds
+//! nothing to the revocations, which every host is sent. Where the registry cannot tell whether the name has been used,
+//! it takes the latest time at which it could have been.
+//!
+//! For example, `db` is deleted on Monday and `web` on Tuesday, and both names are used again on Wednesday. The new `db`
+//! refuses what was issued before Monday. If the registry was restored on Tuesday night, it may have forgotten a `db`, so
+//! the new one refuses all that was issued before the restore.
+
+use std::collections::BTreeSet;
+
+use jiff::{SignedDuration, Timestamp};
+use tidewater_api::Revocation;
+use tidewater_cluster::store::{RegistryUpdate, Tombstone, revocation_id};
+use tidewater_cluster::{Cluster, clock, own_name};
+use tidewater_ownership::{DiskId, DiskName, DiskRecord};
+use tidewater_transport::Role;
+
+/// A stored time that is further ahead than this is from a clock that was wrong. Certificates allow clocks as much.
+const SKEW_MAX: SignedDuration = SignedDuration::from_hours(1);
+
+/// The latest time at which a disk that is gone, or is now listed under another name, can have had `name`.
+pub(super) fn freed_at(cluster: &Cluster, name: &DiskName) -> Timestamp {
+    let (catalog, now) = (cluster.catalog, Timestamp::now());
+    let forgotten = catalog.generation.as_ref().and_then(|generation| {
+        let first_id = DiskId::from_u128(u128::from(generation.number) << 80);
+        (generation.is_restart || catalog.highest_disk_id(first_id).is_some())
+            .then(|| clock::from_unix_millis(generation.number))
+    });
+    let times = former_disks(cluster, name)
+        .map(|(_, at)| at)
+        .chain(forgotten);
+    let plausible = times.map(|at| if at > now + SKEW_MAX { now } else { at });
+    plausible.fold(now - Tombstone::KEPT_FOR, Timestamp::max)
+}
+
+/// The disks that may have had `name` and have it no more, each with the latest time at which it can have lost it.
+fn former_disks<'a>(
+    cluster: &'a Cluster,
+    name: &'a DiskName,
+) -> impl Iterator<Item = (DiskId, Timestamp)> + 'a {
+    let (catalog, now) = (cluster.catalog, Timestamp::now());
+    let gone = (catalog.tombstones.iter())
+        .filter(move |(_, it)| it.name.as_ref().is_none_or(|it| it == name))
+        .map(|(id, it)| (*id, it.at));
+    let listed = (catalog.records(&catalog.index.deleted))
+        .chain(catalog.records(&catalog.index.renamed))
+        .filter(move |it| it.name == *name || own_name(cluster, it).as_ref() == Some(name));
+    gone.chain(listed.map(move |it| (it.id, now)))
+}
+
+/// Adds to the `update` that deletes a disk the revocation of those certificates that its guests have shown, and that
+/// are dated in the future. The next disk would take them for its own.
+pub(super) fn revoke_postdated(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    record: &DiskRecord,
+) -> RegistryUpdate {
+    let now = Timestamp::now();
+    let hosts = BTreeSet::from_iter(record.copies().map(|(at, _)| &at.host));
+    let shown = (hosts.into_iter().filter_map(|it| cluster.host_status(it)))
+        .flat_map(|status| &status.recent_certificates)
+        .filter(|it| it.disk == record.id && it.issued_at > now);
+    let serials = BTreeSet::from_iter(shown.map(|it| it.serial.clone()));
+    if serials.is_empty() {
+        return update;
+    }
+    revoke(cluster, update, &record.name, |it| {
+        let room = Revocation::SERIALS_MAX.saturating_sub(it.serials.len());
+        it.serials.extend(serials.into_iter().take(room));
+    })
+}
+
+/// Adds to the `update` that gives a disk its `name` back the revocation of that name's certificates, if a later disk may
+/// have had it. That one's guests have certificates which are newer than this disk's id says.
+pub fn revoke_successors(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    record: &DiskRecord,
+    name: &DiskName,
+) -> RegistryUpdate {
+    if former_disks(cluster, name).all(|(id, _)| id <= record.id) {
+        return update;
+    }
+    revoke(cluster, update, name, |it| {
+        it.at_unix_seconds = it.at_unix_seconds.max(clock::unix_seconds() + 1);
+    })
+}
+
+fn revoke(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    name: &DiskName,
+    widen: impl FnOnce(&mut Revocation),
+) -> RegistryUpdate {
+    let id = revocation_id(Role::Guest, name.as_str());
+    let earlier = cluster.catalog.revocations.get(&id);
+    let mut revocation = earlier.map_or_else(
+        || Revocation::of_none(Role::Guest, name.as_str()),
+        |it| it.value.clone(),
+    );
+    widen(&mut revocation);
+    (update.replace(id.as_str(), earlier, &revocation)).note(format!(
+        "certificates of the former guests of {name} are revoked"
+    ))
+}

@@ -1,0 +1,165 @@
+//! Decides what a new disk is made from, how large it is, and which host gets it.
+
+use tidewater_api::CreateDisk;
+use tidewater_cluster::{ApiError, ApiResult, Cluster, is_disputed};
+use tidewater_ownership::{
+    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin, with_name_freed_at,
+    with_own_serial,
+};
+use tidewater_planner::{self as planner, Needs, Seat};
+
+use crate::capacity;
+use crate::checks::{expect_settled, expect_usable};
+use crate::facts::machines;
+use crate::placement::{self, sites};
+
+/// What a request to create a disk has left open.
+#[derive(Debug)]
+pub struct NewDisk {
+    pub size_bytes: u64,
+    pub origin: Origin,
+    pub host: HostName,
+}
+
+/// Completes `request`, or says why no such disk can be made.
+pub fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<NewDisk> {
+    let template = match &request.from {
+        Some(name) => Some(&cluster.record(name)?.value),
+        None => None,
+    };
+    let size_bytes = (request.size_bytes.or(template.map(|it| it.size_bytes)))
+        .ok_or_else(|| ApiError::invalid("give the disk's size, or a disk to copy"))?;
+    let origin = template.map_or(Ok(Origin::Zeroes), |it| copy_of(cluster, it, size_bytes))?;
+    let is_thick = request.provisioning.is_thick();
+    let data_bytes = match is_thick {
+        true => size_bytes,
+        false => template.map_or(0, |it| cluster.allocated_bytes(&it.owner)),
+    };
+
+    let name = &request.name;
+    let of_vm = (request.vm.as_ref()).map(|vm| placement::needs_of_vm(cluster, vm));
+    let needs = Needs {
+        largest_disk_bytes: size_bytes,
+        ..of_vm.unwrap_or_default()
+    };
+    let wants = placement::wants(cluster, needs);
+    let place = |may_overcommit: bool| {
+        placement::among_sample(cluster, &wants, &[], |mut sites| {
+            let is_within = |host: &_| !capacity::is_overcommitted_by(cluster, host, size_bytes);
+            (sites.hosts).retain(|host, _| may_overcommit || is_within(host));
+            planner::place_new(&sites, &wants, data_bytes)
+        })
+    };
+    let with_vm = || host_of_vm(cluster, request.vm.as_deref()?);
+    let host = match request.host.as_ref().or_else(with_vm) {
+        Some(host) => host.clone(),
+        None => (place(false).or_else(|_| place(true)))
+            .map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")))?,
+    };
+    expect_usable(cluster, &host)?;
+    let sites = sites(cluster, [&host].into_iter());
+    (sites.check_seat(&host, &wants, Seat::Disks))
+        .map_err(|why| placement::refusal(name, &host, &why))?;
+    // On the template's own host the copy may share its blocks, and so need no space.
+    if is_thick || template.is_some_and(|template| template.owner.host != host) {
+        capacity::expect_room(cluster, &host, name, &[data_bytes])?;
+    }
+    capacity::expect_may_provision(cluster, &host, size_bytes)?;
+    Ok(NewDisk {
+        size_bytes,
+        origin,
+        host,
+    })
+}
+
+/// Returns the origin of a copy of `template`, if one of `size_bytes` can be made now.
+fn copy_of(cluster: &Cluster, template: &DiskRecord, size_bytes: u64) -> ApiResult<Origin> {
+    let (name, owner) = (&template.name, &template.owner.host);
+    let refuse = |why: String| Err(ApiError::conflict(format!("cannot copy {name}: {why}")));
+    expect_settled(cluster, template)?;
+    if template.epoch == Epoch::UNINITIALIZED {
+        refuse("it is still being created".to_owned())
+    } else if !cluster.is_up(owner) {
+        refuse(format!("its owner, {owner}, is down"))
+    } else if size_bytes < template.size_bytes {
+        let bytes = template.size_bytes;
+        refuse(format!(
+            "it has {bytes} bytes, and a copy cannot be smaller"
+        ))
+    } else {
+        Ok(Origin::Template {
+            disk: template.id,
+            name: name.clone(),
+        })
+    }
+}
+
+/// The host on which the VM runs or, failing that, the host that has the VM's largest disk or is about to
+/// get it. A host that is cordoned or being evacuated is passed over.
+fn host_of_vm<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostName> {
+    let catalog = cluster.catalog;
+    let is_open = |host: &HostName| {
+        catalog.hosts.get(host).is_none_or(|entry| !entry.cordoned)
+            && catalog.emptying(host).is_none()
+    };
+    let disks = catalog.of_vm(vm).map(|record| {
+        let destination = record.foreground_move().map(|job| &job.to.host);
+        (record.size_bytes, destination.unwrap_or(&record.owner.host))
+    });
+    let largest = disks
+        .filter(|(_, host)| is_open(host))
+        .max_by_key(|it| it.0);
+    let runs_on = machines::vm_host(cluster, vm).filter(|host| is_open(host));
+    runs_on.or(largest.map(|(_, host)| host))
+}
+
+/// Builds the record of an uninitialized disk. A VM label must follow the rule for disk names.
+pub fn new_record(
+    cluster: &Cluster,
+    name: DiskName,
+    size_bytes: u64,
+    origin: Origin,
+    owner: CopyLocation,
+    vm: Option<String>,
+) -> ApiResult<DiskRecord> {
+    vm.as_deref()
+        .map(str::parse::<DiskName>)
+        .transpose()
+        .map_err(ApiError::invalid)?;
+    crate::checks::expect_no_patch(cluster, &owner.host)?;
+    if is_disputed(cluster, &name) {
+        return Err(ApiError::conflict(format!(
+            "two disks claim the name {name}. `tidewater alerts` says how to give it to one"
+        )));
+    }
+    let catalog = cluster.catalog;
+    let id = with_own_serial(new_disk_id(cluster, &name), &name);
+    Ok(DiskRecord {
+        vm,
+        created_in: Some(catalog.mark().generation),
+        ..DiskRecord::new(id, name, size_bytes, origin, owner)
+    })
+}
+
+/// Returns an id that is higher than that of any earlier disk, even if the clock has gone back. After a restore,
+/// that order suggests which of two disks keeps their name.
+///
+/// The id is a version 7 UUID, which begins with a time in milliseconds. The disk's age is read from that later.
+/// It also says when `name` was last freed.
+fn new_disk_id(cluster: &Cluster, name: &DiskName) -> DiskId {
+    // A host can make up an id. One that is a century ahead is ignored, so that the times cannot run out.
+    const CENTURY_MILLIS: u128 = 100 * 365 * 24 * 3600 * 1000;
+    const MILLISECOND: u128 = 1 << 80;
+    // The time is rounded up.
+    let freed_at = super::name_reuse::freed_at(cluster, name).as_millisecond() + 1;
+    let id = with_name_freed_at(DiskId::now_v7(), freed_at.max(0).unsigned_abs()).as_u128();
+    let limit = DiskId::from_u128(id + CENTURY_MILLIS * MILLISECOND);
+    let highest = cluster
+        .catalog
+        .highest_disk_id(limit)
+        .map(|it| it.as_u128());
+    DiskId::from_u128(match highest.filter(|highest| *highest >= id) {
+        Some(highest) => (highest / MILLISECOND + 1) * MILLISECOND + id % MILLISECOND,
+        None => id,
+    })
+}

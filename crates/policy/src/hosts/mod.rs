@@ -1,0 +1,10 @@
+//! Hosts: their cordons, their removal, and the copies that they have yet to give up.
+
+mod cordons;
+mod removal;
+mod retiring;
+
+pub use self::cordons::{cordon_drive, cordoned, lifted};
+pub(crate) use self::cordons::{held_for_patch, is_held_for_patch, note_guests};
+pub use self::removal::removal_steps;
+pub(crate) use self::retiring::{has_awaited_retired_standby, has_retiring_copies, is_awaited};

@@ -1,0 +1,38 @@
+//! Rollouts, which empty, patch and refill a fleet's hosts, a few at a time. Their entries are in
+//! [`tidewater_cluster::store::rollouts`].
+//!
+//! - `machine` is the pure state machine of a rollout and its hosts' *turns*.
+//! - `facts` reads from the reports what that machine needs to know of a host, and `update` makes a transaction of
+//!   its result.
+//! - `input` is what the scheduler is told, and its choices of destinations are stored as `puts`.
+//! - `standbys` excuses the standbys that stay on a host through its reboot.
+//! - `stops` keeps a rollout that has stopped from running again because the registry has gone back.
+//! - `strays` returns the disks that the scheduler has no home for.
+//! - `view` and `alerts` show a rollout, with its `outlook`.
+//!
+//! No controller runs a patch, or knows what it is. A host is only *handed out*, to whoever asks for it.
+
+mod alerts;
+mod facts;
+pub mod input;
+mod machine;
+mod outlook;
+pub mod puts;
+mod source;
+mod standbys;
+mod start;
+mod stops;
+pub mod strays;
+pub mod update;
+mod view;
+
+pub(crate) use self::alerts::{announce, check_rollouts, is_hindered};
+pub use self::facts::{are_witnesses_heard, draft, facts};
+pub use self::machine::{Draft, TURNS_PER_STEP_MAX};
+pub use self::outlook::outlook;
+pub use self::source::Source;
+pub use self::standbys::{excuses, expect_sound_owners};
+pub use self::start::{ROSTER_BYTES_MAX, propose, store};
+pub use self::stops::{ended_by_restore, has_taken_effect};
+pub(crate) use self::stops::{last_stop, recall_stop};
+pub use self::view::{show, summary, whole};

@@ -1,0 +1,95 @@
+//! Excuses the standbys that stay on a host through its reboot.
+//!
+//! An owner that loses its sync standby makes guests wait until it has noticed that. So it is told ahead, and claims
+//! the epoch that releases them while the standby still answers. An excused standby also raises no alert.
+
+use jiff::Timestamp;
+use tidewater_cluster::store::RegistryUpdate;
+use tidewater_cluster::store::rollouts::{Stage, Stored, Turn};
+use tidewater_cluster::{ApiResult, Cluster, clock};
+use tidewater_ownership::{Change, DiskRecord, HostName};
+
+use super::machine::Draft;
+use crate::disks;
+use crate::facts::standbys;
+
+/// The updates that leave exactly those standbys excused which should be.
+pub fn excuses(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let catalog = cluster.catalog;
+    let keeping = catalog
+        .rollouts
+        .active()
+        .filter(|it| it.entry.options.keep_standbys);
+    let kept = keeping
+        .flat_map(|it| it.hosts_in(Stage::PLACED))
+        .flat_map(|host| {
+            let is_here = move |record: &DiskRecord| {
+                record
+                    .standby
+                    .as_ref()
+                    .is_some_and(|it| it.location.host == *host && !it.is_excused)
+            };
+            catalog.on_host(host).filter(move |record| is_here(record))
+        });
+    let changed = kept
+        .chain(catalog.records(&catalog.index.excused))
+        .filter_map(|record| {
+            let is_due = is_due(cluster, record);
+            let change = [Change::ExcuseStandby(is_due)];
+            (is_due != record.has_excused_standby())
+                .then(|| disks::revise(cluster, record, &change).ok())?
+        });
+    changed.collect()
+}
+
+/// Makes `update`, which hands out `hosts`, depend on the owners of the standbys that stay there. An excuse may be
+/// hours old by then.
+pub fn expect_sound_owners(
+    cluster: &Cluster,
+    mut update: RegistryUpdate,
+    hosts: &[HostName],
+) -> ApiResult<RegistryUpdate> {
+    for host in hosts {
+        for record in cluster.catalog.on_host(host) {
+            for standby in record.standby_locations().filter(|at| at.host == *host) {
+                update = disks::rely_on(cluster, update, record, &record.owner, standby)?;
+            }
+        }
+    }
+    Ok(update)
+}
+
+/// Whether the standbys on the host of `turn` are to be excused.
+pub(super) fn are_due(rollout: Stored, turn: &Turn) -> bool {
+    let is_open = || Draft::new(rollout, Timestamp::now()).closure().is_none();
+    rollout.entry.options.keep_standbys
+        && turn.stage.has_place()
+        && (turn.stage != Stage::Clearing || is_open())
+}
+
+/// An excuse begins when the host is about to be handed out. It ends when the standby has caught up, or has had as
+/// long for that as a host has to come back.
+fn is_due(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let Some(standby) = &record.standby else {
+        return false;
+    };
+    let excuses = |rollout: Stored| {
+        let (turn, options) = (rollout.turn(&standby.location.host), &rollout.entry.options);
+        match turn.stage {
+            Stage::Done if options.keep_standbys => {
+                let is_recent = |at| clock::age(at).as_secs_f64() < options.host_timeout_seconds;
+                standby.is_excused
+                    && turn.times.ended_at.is_some_and(is_recent)
+                    && !cluster.is_known_down(&standby.location.host)
+                    && !standbys::is_caught_up(cluster, record, &standby.location)
+            }
+            // A host that was once ready keeps its place. Its disks must not lack protection while it is held up.
+            Stage::Clearing if are_due(rollout, turn) => {
+                let facts = super::facts::facts(cluster, rollout, &standby.location.host);
+                facts.is_empty || (standby.is_excused && !facts.has_listened)
+            }
+            _ => are_due(rollout, turn),
+        }
+    };
+    cluster.catalog.rollouts.all().any(excuses)
+}
