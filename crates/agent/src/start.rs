@@ -26,7 +26,9 @@ use crate::control::remembered::Remembered;
 use crate::control::revocations::Revocations;
 use crate::control::{orders, report};
 use crate::drives::drive::{HOST_FILE, copies_root, has_older_format, read_label, sync_parents};
-use crate::export::{Exports, keep_guests_stored, keep_runs, keep_sockets, listen_unix};
+use crate::export::{
+    Exports, SocketFile, keep_guests_stored, keep_nbd_socket, keep_runs, keep_sockets, listen_unix,
+};
 use crate::host::Host;
 use crate::host::disk::Disk;
 use crate::host::{drive_watch, reserve};
@@ -187,7 +189,7 @@ pub async fn run(
         Arc::clone(&exports),
     ));
     if let Some(listener) = unix_listener {
-        services.spawn(tidewater_nbd::serve(listener, security, exports));
+        services.spawn(keep_nbd_socket(exports, listener));
     }
     if let Some(listener) = metrics_listener {
         services.spawn(metrics::serve(
@@ -302,7 +304,7 @@ async fn listen(
     })
 }
 
-fn listen_nbd_socket(path: &Path, reserve: &Reserve) -> Result<UnixListener, Error> {
+fn listen_nbd_socket(path: &Path, reserve: &Reserve) -> Result<(UnixListener, SocketFile), Error> {
     let address = path.display().to_string();
     reserve
         .spend(0, || listen_unix(path))

@@ -26,5 +26,5 @@ pub(crate) use found_sockets::find_sockets;
 pub(crate) use nbd::Exports;
 pub(crate) use own_copy::OwnCopy;
 pub(crate) use runs::{GuestList, OldList, Runs, keep_guests_stored, keep_runs};
-pub(crate) use sockets::{keep_sockets, longest_socket_name};
-pub(crate) use unix::listen_unix;
+pub(crate) use sockets::{keep_nbd_socket, keep_sockets, longest_socket_name};
+pub(crate) use unix::{SocketFile, listen_unix};

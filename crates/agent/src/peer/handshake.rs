@@ -340,9 +340,17 @@ impl DialError {
         self.is_of_kind(io::ErrorKind::Unsupported)
     }
 
-    /// Returns whether the peer has not answered in time.
-    pub(crate) fn is_timeout(&self) -> bool {
-        self.is_of_kind(io::ErrorKind::TimedOut)
+    /// Returns whether no agent has answered, in time or at all.
+    pub(crate) fn is_unanswered(&self) -> bool {
+        use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
+        [
+            TimedOut,
+            ConnectionRefused,
+            HostUnreachable,
+            NetworkUnreachable,
+        ]
+        .into_iter()
+        .any(|kind| self.is_of_kind(kind))
     }
 
     fn is_of_kind(&self, kind: io::ErrorKind) -> bool {

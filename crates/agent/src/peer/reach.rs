@@ -1,13 +1,13 @@
 //! Finds out, before a handoff, whether the hosts of the disk's guests can reach its destination.
 //!
-//! The source knows those hosts from its sessions and from the disk's attachments. The leader names those that have none just now, as after a restart
-//! of the source. The source asks each to probe the destination. For a guest of its own it
-//! probes too, because the move's stream is an old connection, and has brought only small packets back.
-//! Only a clear "no" stops the handoff: a
-//! host that does not answer the source cannot reach that either, and must not keep the disk there.
+//! Invariant: a guest that reaches its disk before a handoff can open a new connection to it afterwards. A connection that
+//! is already open shows nothing about that, because it outlasts a certificate, a name in DNS and a firewall's rule.
+//!
+//! Say that ash hands a disk to birch, and has a guest of it, as cedar has. Ash knows cedar from its sessions, the
+//! disk's attachments or the leader, and asks it to probe birch. Once the move's stream has shown that birch is alive, ash
+//! probes it too. If cedar does not answer and has no session, it cannot reach ash either, and does not keep the disk there.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
@@ -15,7 +15,7 @@ use tidewater_ownership::{DiskRecord, HandoffAbort, HostName, Move};
 use tidewater_transport::Identity;
 use tokio::time::timeout;
 
-use super::handshake::{PeerHello, PeerRequest, PeerResponse, TIMEOUT, dial_at, knock};
+use super::handshake::{PeerHello, PeerRequest, PeerResponse, TIMEOUT, dial_at};
 use crate::context::Context;
 use crate::host::Host;
 
@@ -39,15 +39,46 @@ pub(super) fn echo() -> PeerResponse {
     PeerResponse::Probe(padding())
 }
 
-/// Fails if a guest on this host, or on one of `guests_hosts`, could not reach the destination of `job`.
-///
-/// Returns false if a guest here needs a connection, and the destination takes none. It may then simply be down.
+/// What the host of a guest has said of a move's destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Answer {
+    /// It has nothing against it.
+    Yes,
+    No,
+    /// The connection to that host has failed, as with a certificate that has expired.
+    Unasked,
+    /// No agent has answered in time.
+    Silent,
+}
+
+/// The probe that a handoff's source owes to a guest of its own.
+#[derive(Debug)]
+pub(crate) struct OwnProbe {
+    to: HostName,
+    hello: PeerHello,
+    limit: Duration,
+}
+
+impl OwnProbe {
+    /// Fails if the destination, which must be known to be running, takes no new connection from this host.
+    pub(crate) async fn run(self, context: &Context) -> Result<(), HandoffAbort> {
+        let has_reached = match context.address_of(&self.to) {
+            Some(address) => probe(context, &self.to, address, &self.hello, self.limit).await,
+            None => false,
+        };
+        (has_reached.then_some(())).ok_or_else(|| HandoffAbort::Unreached(context.name().clone()))
+    }
+}
+
+/// Fails if a guest on another host could not reach the destination of `job`. The `forwarders` have sessions here.
 pub(crate) async fn expect_reachable(
     context: &Context,
     record: &DiskRecord,
     job: &Move,
-    mut guests_hosts: BTreeSet<HostName>,
-) -> Result<bool, HandoffAbort> {
+    forwarders: BTreeSet<HostName>,
+) -> Result<Option<OwnProbe>, HandoffAbort> {
+    let reported = reported_guests_hosts(context, record).await;
+    let mut guests_hosts = BTreeSet::from_iter(forwarders.iter().chain(&reported).cloned());
     // An idle guest on NBD has no connection after its agent's restart.
     let running = record
         .attachments
@@ -55,46 +86,67 @@ pub(crate) async fn expect_reachable(
         .iter()
         .filter(|it| it.has_local_process());
     guests_hosts.extend(running.map(|it| it.host.clone()));
-    guests_hosts.extend(reported_guests_hosts(context, record).await);
     guests_hosts.remove(&job.to.host);
     let has_own_guest = guests_hosts.remove(context.name())
         || context.has_guest(record.id)
         || record.attachments.on(context.name()).is_some();
-    let answer_timeout = match job.may_fail_over {
-        true => PROMOTION_ANSWER_TIMEOUT,
-        false => ANSWER_TIMEOUT,
+    let (answer_timeout, limit) = match job.may_fail_over {
+        true => (PROMOTION_ANSWER_TIMEOUT, PROBE_TIMEOUT),
+        false => (ANSWER_TIMEOUT, TIMEOUT),
     };
-    let has_connected = !has_own_guest || probe_for_own_guest(context, record, job).await?;
-    let ask =
-        async |host: HostName| match reaches(context, record, job, &host, answer_timeout).await {
-            Some(false) => Err(HandoffAbort::Unreached(host)),
-            _ => Ok(()),
+    let ask = async |host: HostName| {
+        let would_strand = match reaches(context, record, job, &host, answer_timeout).await {
+            Answer::Yes => false,
+            Answer::No => true,
+            Answer::Unasked => forwarders.contains(&host),
+            // A session outlasts a host that has hung or been cut off, which may be just why a standby is promoted.
+            Answer::Silent => {
+                forwarders.contains(&host) && reported.contains(&host) && !job.may_fail_over
+            }
         };
-    let answers = Vec::from_iter(guests_hosts.into_iter().map(ask));
-    try_join_all(answers).await.map(|_| has_connected)
+        match would_strand {
+            true => Err(HandoffAbort::Unreached(host)),
+            false => Ok(()),
+        }
+    };
+    try_join_all(Vec::from_iter(guests_hosts.into_iter().map(ask))).await?;
+    Ok(has_own_guest.then(|| OwnProbe {
+        to: job.to.host.clone(),
+        hello: PeerHello {
+            disk: record.id,
+            copy: job.to.copy,
+            request: PeerRequest::Probe(padding()),
+        },
+        limit,
+    }))
 }
 
-/// Whether `host` has nothing against the destination of `job`, or `None` if it does not answer within `limit`.
+/// Asks `host` about the destination of `job`, and waits for at most `limit`.
 async fn reaches(
     context: &Context,
     record: &DiskRecord,
     job: &Move,
     host: &HostName,
     limit: Duration,
-) -> Option<bool> {
+) -> Answer {
     let hello = PeerHello {
         disk: record.id,
         copy: job.to.copy,
         request: PeerRequest::Reach(job.to.host.clone()),
     };
     let answer = async {
-        let address = find_address(context, host).await?;
+        let Some(address) = find_address(context, host).await else {
+            return Answer::Silent;
+        };
         match dial_at(context, host, address, &hello).await {
-            Ok((_, response, _)) => Some(!matches!(response, PeerResponse::Reach(false))),
-            Err(error) => error.is_refusal().then_some(true),
+            Ok((_, PeerResponse::Reach(false), _)) => Answer::No,
+            Ok(_) => Answer::Yes,
+            Err(error) if error.is_refusal() => Answer::Yes,
+            Err(error) if error.is_unanswered() => Answer::Silent,
+            Err(_) => Answer::Unasked,
         }
     };
-    timeout(limit, answer).await.ok()?
+    timeout(limit, answer).await.unwrap_or(Answer::Silent)
 }
 
 /// Whether a guest might hang if this standby took the disk from an owner that is alive. Any other host that is up
@@ -107,7 +159,7 @@ pub(crate) async fn may_strand_guest(context: &Context, record: &DiskRecord) -> 
     hosts.remove(context.name());
     let ask = async |host: HostName| {
         let answer = reaches(context, record, job, &host, ANSWER_TIMEOUT).await;
-        answer.unwrap_or(host == record.owner.host)
+        answer == Answer::Yes || (answer != Answer::No && host == record.owner.host)
     };
     let answers = Vec::from_iter(hosts.into_iter().map(ask));
     join_all(answers).await.contains(&false)
@@ -122,55 +174,18 @@ async fn reported_guests_hosts(context: &Context, record: &DiskRecord) -> Vec<Ho
     }
 }
 
-/// Returns whether the destination of `job` takes a new connection. Fails if it answers only with small packets.
-async fn probe_for_own_guest(
-    context: &Context,
-    record: &DiskRecord,
-    job: &Move,
-) -> Result<bool, HandoffAbort> {
-    let to = &job.to.host;
-    // Packets that stay in this machine pass nothing that has a smaller MTU.
-    let is_local = |it: &str| it.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
-    let Some(address) = context.address_of(to).filter(|it| !is_local(it)) else {
-        return Ok(true);
-    };
-    let probe = PeerHello {
-        disk: record.id,
-        copy: job.to.copy,
-        request: PeerRequest::Probe(padding()),
-    };
-    let limit = if job.may_fail_over {
-        PROBE_TIMEOUT
-    } else {
-        TIMEOUT
-    };
-    let dialled = timeout(limit, dial_at(context, to, address, &probe)).await;
-    let is_unanswered = match dialled {
-        Ok(Ok(_)) => {
-            context.health.outages.note_probe(to, true);
-            return Ok(true);
-        }
-        Ok(Err(error)) => error.is_timeout(),
-        Err(_elapsed) => true,
-    };
-    if !matches!(timeout(PROBE_TIMEOUT, knock(context, to)).await, Ok(Ok(()))) {
-        return Ok(false);
-    }
-    context.health.outages.note_probe(to, !is_unanswered);
-    match is_unanswered {
-        true => Err(HandoffAbort::Unreached(context.name().clone())),
-        false => Ok(true),
-    }
-}
-
-/// Fails if `to`, which is known to be running, takes no new connection from this host.
-pub(crate) async fn expect_connection(
+/// Whether `to` takes a new connection within `limit`, and passes large packets both ways.
+async fn probe(
     context: &Context,
     to: &HostName,
-) -> Result<(), HandoffAbort> {
-    let has_connected = matches!(timeout(PROBE_TIMEOUT, knock(context, to)).await, Ok(Ok(())));
-    context.health.outages.note_probe(to, has_connected);
-    (has_connected.then_some(())).ok_or_else(|| HandoffAbort::Unreached(context.name().clone()))
+    address: String,
+    hello: &PeerHello,
+    limit: Duration,
+) -> bool {
+    let dialled = timeout(limit, dial_at(context, to, address, hello)).await;
+    let has_reached = matches!(dialled, Ok(Ok(_)));
+    context.health.outages.note_probe(to, has_reached);
+    has_reached
 }
 
 /// Answers the [`PeerRequest::Reach`] in `hello`, which `caller` has sent, by probing `to`.
@@ -188,17 +203,11 @@ pub(super) async fn answer(
     let Some(address) = find_address(context, to).await else {
         return PeerResponse::Refused(format!("the address of {to} is not known"));
     };
-    let probe = PeerHello {
+    let hello = PeerHello {
         request: PeerRequest::Probe(padding()),
         ..*hello
     };
-    let has_reached = match timeout(PROBE_TIMEOUT, dial_at(context, to, address, &probe)).await {
-        // An older agent takes no probe, but has said so.
-        Ok(dialled) => dialled.err().is_none_or(|error| error.is_unsupported()),
-        Err(_elapsed) => false,
-    };
-    context.health.outages.note_probe(to, has_reached);
-    PeerResponse::Reach(has_reached)
+    PeerResponse::Reach(probe(context, to, address, &hello, PROBE_TIMEOUT).await)
 }
 
 /// No record names the host of a guest on a plain export, so an address that is known here may be outdated.

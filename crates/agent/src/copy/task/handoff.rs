@@ -240,12 +240,12 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
     }
     check_registry(copy).await?;
     let checked_at = Instant::now();
-    let has_connected = check_guests(copy, attempt).await?;
-    let OutgoingMove { mirror, to, .. } = outgoing_move(copy, attempt)?;
+    let own_probe = check_guests(copy, attempt).await?;
+    let OutgoingMove { mirror, .. } = outgoing_move(copy, attempt)?;
     let prepared = mirror.prepare(attempt.from, other_copies(copy, attempt)?);
     prepared.await.map_err(command_failed)?;
-    if !has_connected {
-        reach::expect_connection(&copy.context, &to.host).await?;
+    if let Some(probe) = own_probe {
+        probe.run(&copy.context).await?;
     }
     if checked_at.elapsed() >= REGISTRY_CHECK_LIFETIME {
         check_registry(copy).await?;
@@ -261,7 +261,10 @@ async fn check_registry(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     Ok(())
 }
 
-async fn check_guests(copy: &LocalCopy, attempt: Attempt) -> Result<bool, HandoffAbort> {
+async fn check_guests(
+    copy: &LocalCopy,
+    attempt: Attempt,
+) -> Result<Option<reach::OwnProbe>, HandoffAbort> {
     let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
     let guests_hosts = copy.context.sessions.forwarders_to(copy.id());
