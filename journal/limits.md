@@ -15,6 +15,12 @@ The ways out are a sync standby, which makes each acknowledgement wait for a sec
 A guest's certificate is issued offline at 10:00, by a clock that says 10:30, and is not used. Its disk is deleted at 10:10, and another gets the name. In the harmless twin a right clock issues the same bytes at 10:30, for the new disk.
 The cluster first sees either at 10:31, and P121 demands that the twin works. The way out is an operator's word for each certificate of a name that has been used before.
 
+## A power cut hides damage in open blocks
+
+In the harmless twin the guest wrote those very bytes to the block, and the power failed after they had landed. If nothing was made durable for that write beforehand, the drive holds the same in both histories, and the twin's block must be readable.
+So a block can be checked only if something durable says that nobody was writing it. The way out is a sync before each write to a block that has a checksum. A disk with a replica has that, for each batch, so only its last 2 s of writes are unchecked.
+A lone disk pays one sync for a whole region instead. That part is a trade and no proof, and [checksums.md](checksums.md#the-options) has its options.
+
 ## History 1
 
 TCP gives the agent no name for the process behind a connection. A proxy that is alive and delivers a dead guest's write late looks exactly like a live guest that has just made it. A Unix socket names the process, and a new attachment has another export, so neither has the problem.

@@ -17,11 +17,19 @@ pub enum Piece {
     Witness,
     /// The numbers by which the copy knows its file systems. It outlasts an orderly close.
     Mounts,
+    /// The blocks of the image whose new checksums have yet to be logged.
+    Written,
 }
 
 impl Piece {
     /// Every piece that a copy may have.
-    pub const ALL: [Self; 4] = [Self::Writes, Self::Frames, Self::Witness, Self::Mounts];
+    pub const ALL: [Self; 5] = [
+        Self::Writes,
+        Self::Frames,
+        Self::Witness,
+        Self::Mounts,
+        Self::Written,
+    ];
 }
 
 /// Returns a word that holds `value`, which has 32 bits, and its complement. So an erased word does not pass for 0.

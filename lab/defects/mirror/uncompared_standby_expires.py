@@ -28,12 +28,17 @@ def sound_images() -> list[str]:
 
 
 assert until(lambda: len(sound_images()) == 2)
-with open(glob.glob(f"{ash.dir}/agent/copies/*/image.raw")[0], "r+b", buffering=0) as image:
+(folder,) = glob.glob(f"{ash.dir}/agent/copies/*")
+place = os.stat(folder)
+with open(f"{folder}/image.raw", "r+b", buffering=0) as image:
     image.write(bytes([DAMAGED]))
     os.fsync(image)
 if "control" not in sys.argv:
     sites.cut(ash, birch)
 ash.cut_power()
+# The machines share one /dev/shm, which a real power cut would empty.
+for memory in glob.glob(f"/dev/shm/tidewater-written-0-{place.st_dev:x}-{place.st_ino:x}-*"):
+    os.remove(memory)
 ash.start()
 assert until(lambda: ash.read() == DAMAGED), "the block has kept its checksum"
 sites.tw("evacuate --host birch")

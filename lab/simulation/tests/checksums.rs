@@ -371,6 +371,52 @@ fn a_crash_of_a_tracked_disk_leaves_only_its_last_writes_unproven() {
 }
 
 #[test]
+fn kills_cost_only_the_checksums_of_the_blocks_that_were_being_written() {
+    seeds(0..300, || {
+        let mut host = Host::filled();
+        host.volume.stop_tracking_if_unused().unwrap();
+        host.overwrite(1);
+        host.sums().keep_up().unwrap();
+        host.flip(1);
+        for _ in 0..3 {
+            host.disk.arm(Fault::Kill, fastrand::u32(..60));
+            for _ in 0..4 {
+                let write = noise(host.bytes(any(&[0, 2, 1005])));
+                host.volume.write_blocking(&write).ok();
+                fastrand::bool().then(|| host.sums().keep_up());
+            }
+            host.disk.crash(Fault::Kill);
+            host.start(false);
+        }
+        host.prove();
+        let wrong = Vec::from_iter(host.blocks().filter(|it| host.read(*it).is_err()));
+        assert_eq!(wrong, [1]);
+    });
+}
+
+#[test]
+fn known_damage_outlasts_damage_to_the_checksums_log_unless_it_has_been_overwritten() {
+    seeds(0..50, || {
+        let mut host = Host::filled();
+        for block in [1, 2] {
+            host.flip(block);
+            assert!(host.read(block).is_err());
+        }
+        host.overwrite(2);
+        (0..3).for_each(|_| host.sums().keep_up().unwrap());
+        for _ in 0..2 {
+            host.volume.close().unwrap();
+            host.disk.damage(Path::new("sums.log"), 30);
+            host.crash();
+            assert!(host.sums().unproven_bytes() > 0);
+            host.prove();
+            let wrong = Vec::from_iter(host.blocks().filter(|it| host.read(*it).is_err()));
+            assert_eq!(wrong, [1]);
+        }
+    });
+}
+
+#[test]
 fn a_damaged_block_stays_bad_through_crashes_until_all_of_it_is_overwritten() {
     seeds(0..100, || {
         let mut host = Host::filled();

@@ -87,6 +87,7 @@ fn prefix_of(piece: Piece) -> &'static str {
         Piece::Frames => "tidewater-frames-",
         Piece::Witness => "tidewater-witness-",
         Piece::Mounts => "tidewater-mounts-",
+        Piece::Written => "tidewater-written-",
     }
 }
 

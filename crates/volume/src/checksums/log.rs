@@ -2,9 +2,11 @@
 //!
 //! Without this file no checksum counts. So whatever cannot be written to it is made good by *retiring* it, which
 //! takes no space: it becomes `sums.old`, of which only the list of damaged blocks counts.
+//!
+//! Known damage outlasts the checksums. While there is any, `sums.old` is a short log with just that list, so the blocks
+//! stay bad even if `sums.log` is itself damaged.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,12 +14,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_bitmap::RangeSet;
 
-use super::damage::BlockDamage;
+use super::damage::DamagedBlocks;
 use super::sums::{Sums, SumsChange};
 use super::{DRAFT_FILE, LOG_FILE, RETIRED_FILE, remove_files};
 use crate::error::{Corruption, VolumeError};
 use crate::storage::{
-    Directory, File, Reader, Writer, is_media_error, is_out_of_space, read_around, sync_and_evict,
+    Directory, File, Reader, Writer, is_corrupt, is_media_error, is_out_of_space, read_around,
+    sync_and_evict,
 };
 use crate::units::{BlockRange, Runs};
 
@@ -41,7 +44,14 @@ pub(super) struct Settlement {
     /// The blocks that may still change.
     pub open: Runs,
     /// The blocks that are known to be wrong.
-    pub damaged: BTreeMap<u64, BlockDamage>,
+    pub damaged: DamagedBlocks,
+}
+
+/// Names one log, and says how far it has got.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct LogEnd {
+    pub salt: u64,
+    pub entries: u64,
 }
 
 /// The state of the file.
@@ -50,7 +60,11 @@ pub(super) enum Log {
     /// There is durably none.
     Absent,
     /// It is whole. Its first `snapshot_bytes` were written at once.
-    Open { writer: Writer, snapshot_bytes: u64 },
+    Open {
+        writer: Writer,
+        snapshot_bytes: u64,
+        end: LogEnd,
+    },
     /// There may be one that lacks entries.
     Broken,
     /// The directory may have been opened anew.
@@ -58,20 +72,21 @@ pub(super) enum Log {
 }
 
 impl Log {
-    /// Reads the log called `name`, if there is one. The blocks that it leaves open come back as unproven.
+    /// Reads the log, if there is one. The settlement has all the blocks that it leaves open.
     pub(super) fn recover(
         directory: &dyn Directory,
-        name: &str,
     ) -> io::Result<Option<(Self, Sums, Settlement)>> {
-        let Some(file) = directory.open(Path::new(name))? else {
+        let Some(file) = directory.open(Path::new(LOG_FILE))? else {
             return Ok(None);
         };
         // The last entry may be only in the page cache.
         sync_and_evict(&*file)?;
-        let mut reader = reader_of(file)?;
+        let (mut reader, salt) = reader_of(file)?;
+        let mut end = LogEnd { salt, entries: 0 };
         let (mut sums, mut opened) = (Sums::default(), Runs::new());
         let (mut last, mut snapshot_bytes) = (None, None);
         while let Some((entry, _)) = reader.read()? {
+            end.entries += 1;
             match entry {
                 SumsEntry::Opened(runs) => opened.extend(runs),
                 SumsEntry::Changed(changes) => changes.iter().for_each(|it| sums.apply(it)),
@@ -97,28 +112,39 @@ impl Log {
             Self::Open {
                 writer,
                 snapshot_bytes,
+                end,
             },
             sums,
             last,
         )))
     }
 
+    pub(super) fn end(&self) -> Option<LogEnd> {
+        match self {
+            Self::Open { end, .. } => Some(*end),
+            Self::Absent | Self::Broken | Self::Closed => None,
+        }
+    }
+
     /// Makes sure that no crash leaves a log without `entries`.
     pub(super) fn append(
         &mut self,
         directory: &dyn Directory,
-        entries: impl IntoIterator<Item = SumsEntry>,
+        entries: Vec<SumsEntry>,
     ) -> io::Result<()> {
-        let entries = Vec::from_iter(entries);
         match self {
             Self::Absent => return Ok(()),
             Self::Closed => return Err(VolumeError::Closed.into()),
             Self::Broken => {}
-            Self::Open { writer, .. } => {
+            Self::Open { writer, end, .. } => {
+                end.entries += entries.len() as u64;
                 let (file, durable) = (writer.durable_part().0, writer.length());
                 let stored = match write(directory, writer, &entries) {
-                    Err(error) if !is_out_of_space(&error) => read_entries(file, durable)
-                        .and_then(|old| self.replace(directory, old.into_iter().chain(entries))),
+                    Err(error) if !is_out_of_space(&error) => {
+                        read_entries(file, durable).and_then(|old| {
+                            self.replace(directory, old.into_iter().chain(entries), drop)
+                        })
+                    }
                     stored => stored,
                 };
                 let Err(error) = stored else { return Ok(()) };
@@ -155,42 +181,115 @@ impl Log {
             Self::Open {
                 writer,
                 snapshot_bytes,
+                ..
             } => writer.length() > 2 * snapshot_bytes + slack_bytes,
             Self::Closed => false,
         }
     }
 
-    /// Atomically replaces the log with one that has `entries`.
+    /// Atomically replaces the log with one that has `entries`. That is shown to `announce` first.
     pub(super) fn replace(
         &mut self,
         directory: &dyn Directory,
         entries: impl IntoIterator<Item = SumsEntry>,
+        announce: impl FnOnce(LogEnd),
     ) -> io::Result<()> {
-        let draft = Path::new(DRAFT_FILE);
-        let mut writer = Writer::new(directory.create(draft)?, directory.salt()?);
-        write(directory, &mut writer, entries).inspect_err(|_| drop(directory.remove(draft)))?;
+        let (mut count, mut damaged) = (0, DamagedBlocks::new());
+        let entries = entries.into_iter().inspect(|entry| {
+            count += 1;
+            if let SumsEntry::Settled(settlement) = entry {
+                damaged.clone_from(&settlement.damaged);
+            }
+        });
+        let (writer, salt) = write_draft(directory, entries)?;
+        let end = LogEnd {
+            salt,
+            entries: count,
+        };
+        announce(end);
         *self = Self::Broken;
-        directory.rename(draft, Path::new(LOG_FILE))?;
+        directory.rename(Path::new(DRAFT_FILE), Path::new(LOG_FILE))?;
         directory.sync()?;
-        directory.remove(Path::new(RETIRED_FILE)).ok();
+        // This frees the space of a retired log.
+        match damaged.is_empty() {
+            true => directory.remove(Path::new(RETIRED_FILE)).ok(),
+            false => store_damage(directory, &damaged, false).ok(),
+        };
         let snapshot_bytes = writer.length();
         *self = Self::Open {
             writer,
             snapshot_bytes,
+            end,
         };
         Ok(())
     }
 }
 
-fn reader_of(file: Arc<dyn File>) -> io::Result<Reader> {
+/// Returns the list of damaged blocks in the log called `name`, unless that is missing or damaged. It needs no space.
+pub(super) fn read_damage(
+    directory: &dyn Directory,
+    name: &str,
+) -> io::Result<Option<DamagedBlocks>> {
+    let read = |file| {
+        let (mut reader, mut damaged) = (reader_of(file)?.0, None);
+        while let Some((entry, _)) = reader.read()? {
+            if let SumsEntry::Settled(settlement) = entry {
+                damaged = Some(settlement.damaged);
+            }
+        }
+        reader.finish().map(|_| damaged)
+    };
+    match directory.open(Path::new(name))?.map_or(Ok(None), read) {
+        Err(error) if is_corrupt(&error) => Ok(None),
+        damaged => damaged,
+    }
+}
+
+/// Puts `damaged` into `sums.old`, if the drive takes that. Otherwise the list that is there stays, unless it `is_outdated`,
+/// and so may have a sound block. The caller holds the log.
+pub(super) fn store_damage(
+    directory: &dyn Directory,
+    damaged: &DamagedBlocks,
+    is_outdated: bool,
+) -> io::Result<()> {
+    let list = SumsEntry::Settled(Settlement {
+        damaged: damaged.clone(),
+        ..Settlement::default()
+    });
+    let store = || {
+        write_draft(directory, [list])?;
+        directory.rename(Path::new(DRAFT_FILE), Path::new(RETIRED_FILE))?;
+        directory.sync()
+    };
+    if (damaged.is_empty() || store().is_err()) && is_outdated {
+        // An earlier try may have removed it, and failed to sync.
+        remove_files(directory, &[RETIRED_FILE])?;
+        directory.sync()?;
+    }
+    Ok(())
+}
+
+/// Writes a log with `entries` under the draft's name, and returns its writer and its salt.
+fn write_draft(
+    directory: &dyn Directory,
+    entries: impl IntoIterator<Item = SumsEntry>,
+) -> io::Result<(Writer, u64)> {
+    let (draft, salt) = (Path::new(DRAFT_FILE), directory.salt()?);
+    let mut writer = Writer::new(directory.create(draft)?, salt);
+    write(directory, &mut writer, entries).inspect_err(|_| drop(directory.remove(draft)))?;
+    Ok((writer, salt))
+}
+
+fn reader_of(file: Arc<dyn File>) -> io::Result<(Reader, u64)> {
     let mut salt = [0; 8];
     read_around(&file, &mut salt, 0)?;
-    Ok(Reader::new(file, u64::from_le_bytes(salt)))
+    let salt = u64::from_le_bytes(salt);
+    Ok((Reader::new(file, salt), salt))
 }
 
 /// Returns the entries of a log, which must reach at least to the offset `durable`.
 fn read_entries(file: Arc<dyn File>, durable: u64) -> io::Result<Vec<SumsEntry>> {
-    let (mut reader, mut entries) = (reader_of(file)?, Vec::new());
+    let (mut reader, mut entries) = (reader_of(file)?.0, Vec::new());
     while let Some((entry, _)) = reader.read()? {
         entries.push(entry);
     }

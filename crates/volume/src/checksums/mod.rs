@@ -12,8 +12,9 @@
 //!    been written again, or read in the background. The blocks of an image that had no checksums start out so too.
 //!
 //! A batch opens just its own blocks. A single write opens a whole region, which stays open while it is in use. So
-//! damage goes unnoticed if nothing has read it before a crash that finds its block open. Damage that has been found
-//! is logged before it is reported, if the drive takes that. `journal/checksums.md` has the other designs.
+//! damage goes unnoticed if nothing has read it before a power cut that finds its block open. After a kill, [`written`]
+//! tells which of the open blocks were really written. Damage that has been found is logged before it is reported, if
+//! the drive takes that. `journal/checksums.md` has the other designs.
 //!
 //! Nothing is computed or stored before [`Checksums::start`], unless the image has had checksums already.
 //!
@@ -27,6 +28,7 @@ mod state;
 mod sums;
 mod table;
 mod upkeep;
+mod written;
 
 use std::io;
 use std::path::Path;
@@ -36,12 +38,13 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use tidewater_ownership::DiskName;
 
-use self::log::{Log, Settlement, SumsEntry};
+use self::log::{Log, Settlement, SumsEntry, read_damage, runs_of, store_damage};
 pub(crate) use self::state::Intent;
 use self::state::State;
 use self::sums::{Sums, SumsChange};
 pub(crate) use self::table::sums_of;
 use self::upkeep::Upkeep;
+use self::written::Written;
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::Identity;
@@ -104,32 +107,45 @@ impl Checksums {
         let length = file.length()?;
         // A page whose write-back once failed looks clean, and a checksum of it would not fit what the drive has.
         file.evict(0..length);
-        let recover = |name| match Log::recover(&**directory, name) {
+        let recovered = match Log::recover(&**directory) {
             Err(error) if is_corrupt(&error) || is_out_of_space(&error) => {
                 tracing::warn!(%error, "the checksums cannot be used, and will be computed anew");
-                Ok(None)
+                None
             }
-            recovered => recovered,
+            recovered => recovered?,
         };
-        let (log, sums, last) = match recover(LOG_FILE)? {
+        let (log, sums, mut last) = match recovered {
             Some(recovered) => recovered,
             None => {
-                remove_files(&**directory, &[LOG_FILE, DRAFT_FILE, TABLE_FILE])?;
-                let retired = recover(RETIRED_FILE)?.map(|(_, _, last)| last.damaged);
+                Self::discard(&**directory)?;
                 let data = file.seek_data(0)?;
                 let first = Settlement {
                     table_salt: directory.salt()?,
                     open: Vec::from_iter(data.map(|start| BlockRange::covering(start..length))),
-                    damaged: retired.unwrap_or_default(),
+                    damaged: read_damage(&**directory, RETIRED_FILE)?.unwrap_or_default(),
                     ..Settlement::default()
                 };
                 (Log::Absent, Sums::default(), first)
             }
         };
+        let mut state = State::default();
+        if let Some(end) = log.end() {
+            if let Some(written) = Written::recover(&**directory, end)? {
+                let open = last
+                    .open
+                    .iter()
+                    .flat_map(|run| written.overlapping(run.numbers()));
+                last.open = runs_of(&open.collect());
+            }
+            // A crash may have come between a settling and the change of that list.
+            if read_damage(&**directory, RETIRED_FILE)?.unwrap_or_default() != last.damaged {
+                state.has_outdated_list = store_damage(&**directory, &last.damaged, true).is_err();
+            }
+        }
+        state.written = Written::create(&**directory, log.end().unwrap_or_default(), &last.open);
         let is_started = (matches!(log, Log::Open { .. }) || !last.damaged.is_empty()).into();
         let table = directory.open(Path::new(TABLE_FILE))?;
         table.as_ref().map_or(Ok(()), |table| table.claim())?;
-        let mut state = State::default();
         (state.sums, state.generation) = (sums, last.generation);
         (state.damaged, state.confirmed) = (last.damaged.clone(), last.damaged);
         (last.open.into_iter()).for_each(|run| state.change(SumsChange::Unproven(run)));
@@ -174,7 +190,20 @@ impl Checksums {
         Ok(wrong.iter().all(fails_check) && !sums.has_unproven_blocks())
     }
 
-    /// Durably removes any checksums, which must happen before their image is changed without them.
+    /// Durably removes the checksums of a closed image, which will be computed anew. What is known to be damaged stays so.
+    pub(crate) fn discard(directory: &dyn Directory) -> io::Result<()> {
+        match read_damage(directory, LOG_FILE)? {
+            Some(damaged) if damaged.is_empty() => remove_files(directory, &[RETIRED_FILE])?,
+            Some(_) => {
+                directory.rename(Path::new(LOG_FILE), Path::new(RETIRED_FILE))?;
+                directory.sync()?;
+            }
+            None => {}
+        }
+        remove_files(directory, &[LOG_FILE, DRAFT_FILE, TABLE_FILE])
+    }
+
+    /// Durably removes even the list of damaged blocks, for an image that is about to be overwritten or changed unchecked.
     pub(crate) fn forget(directory: &dyn Directory) -> io::Result<()> {
         remove_files(directory, &CHECKSUM_FILES)
     }
@@ -286,10 +315,24 @@ impl Checksums {
         runs.retain(|run| !sums::covers(&state.open, *run));
         drop(state);
         if !runs.is_empty() {
-            log.append(&*self.directory, [SumsEntry::Opened(runs.clone())])?;
+            self.append(&mut log, vec![SumsEntry::Opened(runs.clone())])?;
             (self.state.lock().open).extend(runs.into_iter().map(BlockRange::numbers));
         }
         Ok(())
+    }
+
+    /// Like [`Log::append`], and keeps the list of written blocks with the log, wherever a kill strikes.
+    fn append(&self, log: &mut Log, entries: Vec<SumsEntry>) -> io::Result<()> {
+        self.follow(log, entries.len() as u64);
+        log.append(&*self.directory, entries)?;
+        self.follow(log, 0);
+        Ok(())
+    }
+
+    fn follow(&self, log: &Log, coming_entries: u64) {
+        if let Some(end) = log.end() {
+            self.state.lock().written.follow(end, coming_entries);
+        }
     }
 
     fn image(&self) -> io::Result<Arc<Image>> {

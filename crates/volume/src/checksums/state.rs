@@ -12,6 +12,7 @@ use super::damage::{BlockDamage, DamagedBlocks};
 use super::log::runs_of;
 use super::sums::{Sums, SumsChange, by_page, covers};
 use super::table::{PAGE_BLOCKS, Page, UNKNOWN};
+use super::written::Written;
 use crate::units::{BlockRange, Runs, in_memory, within};
 
 /// How many pages of the table stay in memory. They take 16 MiB, and describe 16 GiB.
@@ -31,6 +32,8 @@ pub(super) struct State {
     pub unlogged: Vec<SumsChange>,
     /// The blocks that may be written. The log calls at least these open.
     pub open: RangeSet,
+    /// The open blocks that may really have been written.
+    pub written: Written,
     /// The blocks of each [`Intent`].
     intents: Slab<Runs>,
     /// How many of those are for whole batches.
@@ -42,7 +45,7 @@ pub(super) struct State {
     /// What `damaged` held at the last settling that has ended, and at one that is under way.
     pub confirmed: DamagedBlocks,
     pub confirming: DamagedBlocks,
-    /// Whether a retired log may call a block damaged that has been written or repaired since.
+    /// Whether `sums.old` may call a block damaged that has been written or repaired since.
     pub has_outdated_list: bool,
     /// The generation that a merge gives to its pages.
     pub generation: u32,
@@ -128,6 +131,13 @@ impl State {
         was_listed
     }
 
+    /// Takes the changes that the log lacks, for a settling.
+    pub(super) fn take_unlogged(&mut self) -> Vec<SumsChange> {
+        let unfinished = self.intents.iter().flat_map(|(_, runs)| runs);
+        self.written.begin_settling(unfinished.copied());
+        std::mem::take(&mut self.unlogged)
+    }
+
     /// Closes every block that no write needs. Returns what was open before, if that was more.
     pub(super) fn close_idle_blocks(&mut self) -> Option<RangeSet> {
         let intended = self.intents.iter().flat_map(|(_, runs)| runs);
@@ -158,6 +168,7 @@ impl Intent {
         region: BlockRange,
     ) -> Self {
         let mut state = shared.lock();
+        state.written.add(blocks);
         let is_open = covers(&state.open, blocks);
         if (!is_open || state.batches == 0) && !covers(&state.regions[0], region) {
             state.regions[0].insert(region.numbers());

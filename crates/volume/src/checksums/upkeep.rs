@@ -14,11 +14,11 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_device::Buffer;
 
-use super::log::{Log, Settlement, SumsEntry, runs_of};
+use super::log::{self, Log, Settlement, SumsEntry, runs_of};
 use super::state::State;
 use super::sums::{SumsChange, blocks_of};
 use super::table::{self, sums_of};
-use super::{Checksums, RETIRED_FILE, TABLE_FILE, remove_files};
+use super::{Checksums, TABLE_FILE};
 use crate::error::VolumeError;
 use crate::storage::{
     Access, File, Operation, block_on, expect_room, is_media_error, read_each_block,
@@ -167,11 +167,12 @@ impl Checksums {
         if is_current && has_log && !is_forced {
             return Ok(());
         }
-        let (changes, damaged) = (std::mem::take(&mut state.unlogged), state.damaged.clone());
+        let (changes, damaged) = (state.take_unlogged(), state.damaged.clone());
         let is_outdated = state.has_outdated_list
             || (state.confirmed.iter().chain(&state.confirming))
                 .any(|(block, damage)| damaged.get(block) != Some(damage));
         state.has_outdated_list = is_outdated;
+        let has_new_list = is_outdated || damaged != state.confirmed;
         state.confirming.extend(&damaged);
         drop((state, was_open));
 
@@ -186,17 +187,14 @@ impl Checksums {
             damaged: damaged.clone(),
             ..self.settlement(&self.state.lock())
         };
-        log.append(
-            &*self.directory,
-            entries_of(changes).chain([SumsEntry::Settled(settlement)]),
-        )?;
-        if is_outdated {
-            // An earlier try may have removed it, and failed to sync.
-            remove_files(&*self.directory, &[RETIRED_FILE])?;
-            self.directory.sync()?;
+        let entries = entries_of(changes).chain([SumsEntry::Settled(settlement)]);
+        self.append(&mut log, entries.collect())?;
+        if has_new_list {
+            log::store_damage(&*self.directory, &damaged, is_outdated)?;
         }
 
         let mut state = self.state.lock();
+        state.written.end_settling();
         state.has_outdated_list = false;
         let is_new = |block: &u64| !state.confirmed.contains_key(block);
         let found = BlockSet::from_iter(
@@ -258,7 +256,10 @@ impl Checksums {
         .chain(pending)
         .chain(entries_of(unproven))
         .chain([SumsEntry::Settled(settlement)]);
-        log.replace(&*self.directory, entries)
+        let announce = |end| self.state.lock().written.expect(end);
+        log.replace(&*self.directory, entries, announce)?;
+        self.follow(&log, 0);
+        Ok(())
     }
 
     /// Merges pending checksums into the table until only `kept` are left. It writes no page twice.

@@ -680,6 +680,7 @@ impl Volume {
         self.state.witness().close();
         if was_open && result.is_ok() && self.image.failure().is_none() {
             free_memory(&*self.directory, Piece::Witness);
+            free_memory(&*self.directory, Piece::Written);
         }
         let (directory, state) = (&*self.directory, self.state.get());
         if was_open

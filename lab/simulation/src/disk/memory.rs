@@ -79,9 +79,10 @@ impl Disk {
 
 impl Memory for Disk {
     fn create(&self, piece: Piece, _length: u64, start: &[u8]) -> io::Result<Box<dyn Mapping>> {
-        let mut page = start.to_vec();
-        page.resize(index(BLOCK_BYTES), 0);
-        let pages = Pages::new(BTreeMap::from([(0, page)]).into());
+        let mut start = start.to_vec();
+        start.resize(start.len().max(1).next_multiple_of(index(BLOCK_BYTES)), 0);
+        let pages = start.chunks(index(BLOCK_BYTES)).map(<[u8]>::to_vec);
+        let pages = Pages::new(BTreeMap::from_iter((0..).zip(pages)).into());
         if self.survives_access() {
             self.0.lock().memory.insert(piece, Arc::clone(&pages));
         }
