@@ -34,9 +34,22 @@ function ask(title, message, choices = []) {
   return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue), { once: true }));
 }
 
+/** Marks the failure of a request that could have changed nothing. */
+const harmless = (error) => Promise.reject(Object.assign(error, { isHarmless: true }));
+
+/** Says so if an evacuation is already handing the disks of one of `hosts` over, and returns whether one is. */
+async function tellIfRunning(hosts, title) {
+  const isEmptying = (it) => !it.ended_at && !it.is_preparing && !it.vm && !it.drive && !it.returns;
+  const running = (await get("evacuations").catch(harmless)).filter(isEmptying);
+  const host = hosts.find((host) => running.some((it) => it.hosts.includes(host)));
+  if (host) await ask(title, el("p", `An evacuation of ${host} is already running. Pause or cancel it under Evacuations.`));
+  return Boolean(host);
+}
+
 /** Shows the plan first, and starts nothing until the operator has agreed to it. */
 async function evacuate(scope, title) {
-  const plan = await post("evacuations", { ...scope, dry_run: true });
+  const plan = await post("evacuations", { ...scope, dry_run: true }).catch(harmless);
+  if (await tellIfRunning(plan.hosts, title)) return;
   const work = `${count(plan.disks_left, "disk")} and ${count(plan.standbys_left, "standby")}`;
   const time = plan.seconds_left === null ? "" : `, in about ${duration(plan.seconds_left)}`;
   const message = [
@@ -47,7 +60,12 @@ async function evacuate(scope, title) {
     el("p.muted", "Preparing only copies ahead. It hands nothing over until you start it."),
   ];
   const choice = await ask(title, message, ["Prepare", "Evacuate"]);
-  if (choice) await post("evacuations", { ...scope, prepare: choice === "Prepare" });
+  if (!choice) return;
+  const ordered = await post("evacuations", { ...scope, prepare: choice === "Prepare" });
+  // The controller answers with an evacuation that somebody has started while the plan was shown.
+  if (choice === "Prepare" && !ordered.is_preparing) {
+    await ask("Nothing was prepared", el("p.warn", "An evacuation is already running, and it hands the disks over."));
+  }
 }
 
 const direct = (id, verb) => post(`evacuations/${encodeURIComponent(id)}/${verb}`);
@@ -78,8 +96,9 @@ document.addEventListener("click", async ({ target }) => {
   isActing = true;
   await ACTIONS[action](subject, name).catch((error) => {
     const isRefusal = error.kind && error.kind !== "unavailable";
-    const caution = !isRefusal && el("p", "It may still take effect. Look before you try again.");
-    return ask(isRefusal ? "Refused" : "The outcome is unknown", [el("p.bad", prose(error.message)), caution]);
+    const isUnknown = !isRefusal && !error.isHarmless;
+    const caution = isUnknown && el("p", "It may still take effect. Look before you try again.");
+    return ask(isUnknown ? "The outcome is unknown" : isRefusal ? "Refused" : "Nothing was done", [el("p.bad", prose(error.message)), caution]);
   });
   isActing = false;
   refreshPage();

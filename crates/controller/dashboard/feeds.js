@@ -12,6 +12,8 @@ const failures = new Map();
 export const key = new URLSearchParams(location.search).get("key");
 const headers = { "Tidewater-Dashboard": key ?? "1" };
 
+class Outdated extends Error {}
+
 async function call(url, options) {
   const answer = await fetch(url, options).catch(() => {
     throw new Error("the controller does not answer");
@@ -21,9 +23,22 @@ async function call(url, options) {
   return body;
 }
 
-export function get(path, query = {}) {
+/** Aborted when the address changes. What was asked for one host or one search must never be shown for another. */
+let visit = new AbortController();
+addEventListener("hashchange", ({ isTrusted }) => {
+  // The page sends itself this event too, to refresh what it shows.
+  if (!isTrusted) return;
+  visit.abort();
+  visit = new AbortController();
+});
+
+export async function get(path, query = {}) {
   const given = Object.entries(query).filter(([, value]) => value);
-  return call(`/v1/${path}?${new URLSearchParams(given)}`, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+  const [address, signal] = [location.hash, AbortSignal.any([visit.signal, AbortSignal.timeout(PATIENCE_MS)])];
+  const [outcome] = await Promise.allSettled([call(`/v1/${path}?${new URLSearchParams(given)}`, { headers, signal })]);
+  if (location.hash !== address || signal.reason?.name === "AbortError") throw new Outdated("the page has changed");
+  if (outcome.status === "rejected") throw outcome.reason;
+  return outcome.value;
 }
 
 export function post(path, body = {}) {
@@ -49,7 +64,7 @@ export async function feed(id, intervalMs, refresh) {
     else if (!document.hidden) {
       await refresh().then(
         () => failures.delete(id),
-        (error) => failures.set(id, { since: failures.get(id)?.since ?? new Date(), error }),
+        (error) => error instanceof Outdated || failures.set(id, { since: failures.get(id)?.since ?? new Date(), error }),
       );
       document.getElementById(id).classList.toggle("stale", failures.has(id));
       showConnection();

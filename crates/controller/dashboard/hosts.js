@@ -1,6 +1,6 @@
 // The fleet by rack: a card for each host, or in a large fleet a square.
 
-import { el, empty, heading, picking, show } from "./dom.js";
+import { el, empty, heading, show } from "./dom.js";
 import { get } from "./feeds.js";
 import { count, size } from "./format.js";
 
@@ -47,7 +47,7 @@ function hostCard(host, isSquare) {
   const tone = toneOf(host);
   const holds = `${count(host.vms, "VM")}, ${count(host.disks, "disk")}, ${count(host.standbys, "standby")}`;
   const attributes = {
-    href: picking("host", host.name),
+    href: `#${new URLSearchParams({ host: host.name })}`,
     title: `${host.name}: ${STATES[tone]}. ${holds}, ${count(host.guests, "guest connection")}, ${size(host.free_bytes)} free`,
   };
   return isSquare

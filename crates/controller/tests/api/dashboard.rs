@@ -191,6 +191,43 @@ async fn vms_hosts_and_disks_have_pages_that_say_which_guest_may_write() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_hosts_page_shows_all_of_that_host_and_nothing_of_another() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        for disk in ["db", "web"] {
+            cluster.create(disk, "ash").await;
+        }
+        let browser = watch(&cluster).await;
+        browser.evaluate("location.hash = 'disk=w&disks-after=web'").await;
+        browser.see("#disks", "No disk matches").await;
+        browser.see("#hosts", "ash").await;
+        browser.click("#hosts a[href$=ash]").await;
+        assert!(browser.see("#disks", "db").await.contains("web"));
+        browser.see("#host h2", "ash").await;
+
+        // An answer about ash is held back until the page is that of birch.
+        let hold = "void ((real) => window.fetch = async (url, options) => {
+            const answer = await real(url, options), body = await answer.text();
+            if (url.includes('hosts/ash')) await new Promise((resolve) => (window.release = resolve));
+            return new Response(body, answer);
+        })(window.fetch.bind(window))";
+        browser.evaluate(hold).await;
+        until(async || (browser.evaluate("'release' in window").await == true).then_some(())).await;
+        let leave = "new Promise((resolve) => {
+            const host = document.getElementById('host');
+            addEventListener('hashchange', () => {
+                new MutationObserver(() => resolve(host.innerText)).observe(host, { childList: true });
+                release();
+            });
+            location.hash = 'host=birch';
+        })";
+        let first_shown = browser.evaluate(leave).await;
+        assert!(first_shown.as_str().unwrap().starts_with("birch"), "{first_shown}");
+    })
+    .await;
+}
+
 const HOSTS: u64 = 2000;
 const DISKS: u64 = 40_000;
 const STANDBYS: u64 = 5000;
@@ -254,8 +291,10 @@ async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
 
         browser.type_into("#search", "disk-3999").await;
         browser.see("#disks", "disk-39999").await;
-        // The hosts have a feed of their own, so their links may get the search later.
-        browser.click("a[href$='disk-3999&host=host-1995']").await;
+        // A host's page has all its disks, whatever was searched for before.
+        browser.click("#hosts a[href$='host=host-1995']").await;
+        browser.see("#disks", "disk-01995").await;
+        browser.type_into("#search", "disk-3999").await;
         browser
             .see("#disks tbody tr:only-child", "disk-39995")
             .await;

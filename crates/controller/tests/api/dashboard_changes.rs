@@ -114,6 +114,37 @@ async fn an_operator_starts_pauses_and_cancels_an_evacuation_and_can_change_noth
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_dialog_of_an_evacuation_promises_only_what_is_so() {
+    patiently(async {
+        let mut site = Site::start().await;
+        let browser = site.browse_as(Role::Operator).await;
+        browser.click("[data-action=evacuate-host]").await;
+        browser.see("dialog[open]", "hands nothing over").await;
+        let request = StartEvacuation {
+            hosts: vec![name("ash")],
+            ..Default::default()
+        };
+        site.cluster.client.evacuate(&request).await.unwrap();
+        browser.click("[data-choice=Prepare]").await;
+        browser.see("dialog[open]", "Nothing was prepared").await;
+        browser.click("dialog[open] button").await;
+
+        browser.click("[data-action=evacuate-host]").await;
+        browser
+            .see("dialog[open]", "of ash is already running")
+            .await;
+        assert_eq!(browser.count("dialog[open] button.accent").await, 0);
+        browser.click("dialog[open] button").await;
+
+        site.cluster.kill_controllers().await;
+        browser.click("[data-action=evacuate-host]").await;
+        let said = browser.see("dialog[open]", "Nothing was done").await;
+        assert!(!said.contains("may still take effect"), "{said}");
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_viewer_has_no_buttons_and_is_refused_without_them() {
     patiently(async {
         let site = Site::start().await;
