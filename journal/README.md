@@ -157,6 +157,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | --- | --- |
 | [tls](tls.md) | identity |
 | [authorization](authorization.md) | what one host may make another do |
+| [barred-names](barred-names.md) | revoking a name without a date, and why not by etcd's users |
 | [reused-names](reused-names.md) | keeping a guest's certificate from the next disk of its name |
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |

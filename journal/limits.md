@@ -13,7 +13,7 @@ The ways out are a sync standby, which makes each acknowledgement wait for a sec
 ## A postdated certificate that no agent has seen
 
 A guest's certificate is issued offline at 10:00, by a clock that says 10:30, and is not used. Its disk is deleted at 10:10, and another gets the name. In the harmless twin a right clock issues the same bytes at 10:30, for the new disk.
-The cluster first sees either at 10:31, and P121 demands that the twin works. The way out is an operator's word for each certificate of a name that has been used before.
+The cluster first sees either at 10:31, and P121 demands that the twin works. The way out is an operator's word for each certificate of a name that has been used before. The same holds for a guest or a host that is revoked by name.
 
 ## A power cut hides damage in open blocks
 

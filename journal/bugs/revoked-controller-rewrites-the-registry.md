@@ -9,7 +9,7 @@ etcd accepted the key until an operator had made a revocation list, and had rest
 So rotating a controller's key costs a rolling restart of etcd, and a cold start if one member is dead. Closing only the connections from unknown addresses was not chosen, because a guest behind NAT on a member's machine has that machine's address.
 
 etcd checks no list when it calls a peer, so a member that was taken over must still be removed. A certificate whose serial number nobody gives, and that no member shows, is not on the list.
-Both are open, and `audit/security/revoked_key_outlasts_etcds_list.py` shows them. No fix has been tried, and these were considered and put aside:
+Both were [fixed later](revoked-key-outlasts-etcds-list.md). At first these were considered and put aside:
 
 - Refusing a revocation that has no serial number would leave the key valid for controllers and agents too, just when the authority has been lost with its machine. For a name that has never been revoked, that case needs `--force` already.
 - Having the leader remove a revoked member cannot be undone, whereas today a member comes back once its certificate is renewed.

@@ -268,6 +268,12 @@ impl Client {
         self.send(Method::POST, "/v1/revocations", request).await
     }
 
+    /// Has the cluster accept one new certificate of a name that is barred.
+    pub async fn admit(&self, request: &crate::Admit) -> ClientResult<Revocation> {
+        self.send(Method::POST, "/v1/revocations/admissions", request)
+            .await
+    }
+
     /// The revoked certificates, with one entry for each role and name.
     pub async fn revocations(&self) -> ClientResult<Vec<Revocation>> {
         self.list("/v1/revocations", &()).await

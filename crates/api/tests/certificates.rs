@@ -35,6 +35,7 @@ async fn answer(mut connection: impl AsyncWrite + Unpin, request: &str) -> std::
 async fn serve_tls(listener: Listener, security: Security, verdict: Verdict) {
     let reject = || {
         security.set_revoked([Revocation {
+            bar: None,
             role: Role::Operator,
             name: "olga".into(),
             issued_until: Some(jiff::Timestamp::MAX),

@@ -1,5 +1,5 @@
 //! Remembers the callers' certificates whose issuers' clocks were ahead. A revocation of all that was issued until now
-//! would miss those.
+//! would miss those, unless it bars the name, which it does not for a host and its services.
 
 use jiff::Timestamp;
 use parking_lot::Mutex;

@@ -72,7 +72,11 @@ pub fn recall(cluster: &Cluster, host: &HostName, report: &Report) -> Option<Reg
     let lost = report.lost_revocation.as_ref()?;
     let id = revocation_id(lost.role, &lost.name);
     let stored = catalog.revocations.get(&id);
-    if stored.is_some_and(|stored| stored.includes(lost))
+    // A registry that has forgotten its upgrade is reminded of that first.
+    let is_storable = catalog.cluster_version() >= Version::BARRED_NAMES
+        || (lost.series.is_none() && lost.admitted.is_empty());
+    if !is_storable
+        || stored.is_some_and(|stored| stored.includes(lost))
         || !(lost.proof == Some(generation.proof_of_revocation(lost))
             || is_of_lost_registry(generation, lost))
     {
@@ -83,8 +87,7 @@ pub fn recall(cluster: &Cluster, host: &HostName, report: &Report) -> Option<Reg
         ..lost.clone()
     };
     if let Some(stored) = stored {
-        both.at_unix_seconds = both.at_unix_seconds.max(stored.at_unix_seconds);
-        both.serials.extend(stored.serials.iter().cloned());
+        both.absorb(stored);
     }
     let update = cluster.new_update().replace(id.as_str(), stored, &both);
     Some(update.note(format!(
@@ -104,7 +107,7 @@ fn is_of_lost_registry(generation: &Generation, revocation: &Revocation) -> bool
     is_new(generation)
         && revocation.at_unix_seconds <= generation.number.div_ceil(1000)
         && revocation.name.len() <= Revocation::NAME_BYTES_MAX
-        && revocation.serials.len() <= Revocation::SERIALS_MAX
+        && revocation.serials.len().max(revocation.admitted.len()) <= Revocation::SERIALS_MAX
 }
 
 /// Returns the revocations for a host's orders, each with its proof.

@@ -85,6 +85,12 @@ pub trait Registry: fmt::Debug + Send + Sync {
         Vec::new()
     }
 
+    /// Removes the member that was [inspected](Registry::inspect) at `address`, so that the others send it nothing more.
+    /// It is harmless to repeat.
+    async fn remove_member(&self, _address: std::net::SocketAddr) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Whether the store is known to refuse every commit although it answers reads, as a full etcd does.
     async fn refuses_changes(&self) -> bool {
         false
@@ -116,6 +122,8 @@ pub struct Inspection {
     pub has_answered: bool,
     /// Where it serves clients.
     pub address: std::net::SocketAddr,
+    /// Its name, if the store has listed it.
+    pub name: Option<String>,
     /// The certificate that it shows, in DER, if it has ever answered.
     pub certificate: Option<Vec<u8>>,
     /// The ports at which it is known to admit any trusted certificate, or to ask for none.

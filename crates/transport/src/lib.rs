@@ -29,6 +29,7 @@ mod plain;
 mod read_ahead;
 mod revocation;
 mod security;
+mod series;
 mod shared;
 mod socket;
 mod tcp;
@@ -47,8 +48,9 @@ pub use identity::{Identity, InvalidSerial, Role, Serial, UnknownRole, expiry, i
 pub use liveness::{LivenessProbe, check_open};
 pub use low_water::LowWaterReader;
 pub use packet_size::dropped_packet_size;
-pub use revocation::{Revocation, filed_under};
+pub use revocation::{Bar, Revocation, filed_under};
 pub use rustls;
 pub use security::Security;
+pub use series::Series;
 pub use tcp::{TcpSendCounters, transferred_bytes};
 pub use thread::{ThreadPool, is_thread_shared};

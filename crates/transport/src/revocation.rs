@@ -6,6 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::Timestamp;
 
 use crate::identity::{Identity, Role, Serial};
+use crate::series::Series;
+
+/// How many of a controller's ended series are [numbered](Revocation::numbered). This only bounds the work.
+const NUMBERED_SERIES_MAX: u32 = 16;
 
 /// The revoked certificates of one role and name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +23,24 @@ pub struct Revocation {
     pub issued_until: Option<Timestamp>,
     /// These certificates are revoked whenever they were issued, so no clock affects them.
     pub serials: BTreeSet<Serial>,
+    /// If the name is barred, every certificate is revoked but the ones that this lets in.
+    pub bar: Option<Bar>,
+}
+
+/// The certificates of a barred name that are known to be newer than its revocation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bar {
+    /// The number of the [`Series`] that was begun by that revocation.
+    pub series: u32,
+    /// Those of other series that an operator has admitted since.
+    pub admitted: BTreeSet<Serial>,
+}
+
+impl Bar {
+    fn keeps_out(&self, it: &Identity) -> bool {
+        !Series::new(it.role, &it.name, self.series).has(&it.serial)
+            && !self.admitted.contains(&it.serial)
+    }
 }
 
 /// The role and the name of the [`Revocation`] that is about the holder with this `role` and `name`.
@@ -43,7 +65,18 @@ impl Revocation {
             && (self
                 .issued_until
                 .is_some_and(|until| identity.issued_at <= until)
-                || self.serials.contains(&identity.serial))
+                || self.serials.contains(&identity.serial)
+                || self.bar.as_ref().is_some_and(|bar| bar.keeps_out(identity)))
+    }
+
+    /// The serial numbers for a list such as etcd's. For a controller they include all of the series that have ended,
+    /// whether or not those were issued.
+    pub fn numbered(&self) -> impl Iterator<Item = Serial> {
+        let bar = self.bar.as_ref().filter(|_| self.role == Role::Controller);
+        let current = bar.map_or(0, |bar| bar.series);
+        let ended = (current.saturating_sub(NUMBERED_SERIES_MAX)..current)
+            .flat_map(|number| Series::new(self.role, &self.name, number).of_controller());
+        self.serials.iter().cloned().chain(ended)
     }
 }
 

@@ -252,6 +252,7 @@ async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
 
     let issued_until = Some(Timestamp::now());
     ash.set_revoked([Revocation {
+        bar: None,
         role: Role::Host,
         name: "birch".into(),
         issued_until,
@@ -280,6 +281,7 @@ async fn nothing_more_is_read_from_a_revoked_peer_or_written_to_it_at_either_end
     let (dialled, answered) = connect_pair(&ash, &birch, "birch").await.unwrap();
     let (dialling, accepted) = connect_pair(&birch, &ash, "ash").await.unwrap();
     ash.set_revoked([Revocation {
+        bar: None,
         role: Role::Host,
         name: "birch".into(),
         issued_until: Some(Timestamp::MAX),
@@ -311,6 +313,7 @@ fn a_serial_number_revokes_one_certificate_whatever_the_clocks_said() {
         .unwrap();
 
     let revocation = Revocation {
+        bar: None,
         role: Role::Guest,
         name: "db".into(),
         issued_until: Some(old.issued_at - Duration::from_secs(60)),

@@ -1,6 +1,6 @@
 """A tenant's disk is deleted, and another tenant gets a disk of the same name. The first one's certificate must not open it.
 
-    postdated   That certificate's issuer had a clock that was half an hour ahead.
+    postdated   That certificate's issuer had a clock that was half an hour ahead. With `unseen`, it has never opened the first disk.
     forgotten   Between the two disks, the registry is restored from a backup that is older than both.
     lost        The registry is lost with no backup once the second disk exists.
     upgraded    The previous release deletes the first disk.
@@ -24,7 +24,7 @@ def is_served(disk): return until(lambda: tw(f'disk show {disk}')['serving'], 30
 if 'upgraded' in sys.argv: rig.BIN = tlsrig.BIN = os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY'])
 start(); tw(f'registry backup {ROOT}/early.json'); tw('disk create db --size 16M --host ash'); first = kept(issue('guest', 'db'), 'first')
 if 'postdated' in sys.argv: postdate(first, 'guest', 'db')
-write('birch', first, b'first')
+if 'unseen' not in sys.argv: write('birch', first, b'first')
 if 'returned' in sys.argv: stop(agents['ash']); replace_registry(); assert until(lambda: 'birch' in up())
 else: tw('disk delete db --force')
 if 'forgotten' in sys.argv: replace_registry(f'{ROOT}/early.json'); assert until(lambda: len(up()) == 2)

@@ -438,9 +438,14 @@ impl Generation {
             name,
             at_unix_seconds,
             serials,
+            series,
+            admitted,
             proof: _,
         } = revocation;
-        let facts = serde_json::json!([role, name, at_unix_seconds, serials]);
+        let facts = match series.is_none() && admitted.is_empty() {
+            true => serde_json::json!([role, name, at_unix_seconds, serials]),
+            false => serde_json::json!([role, name, at_unix_seconds, serials, series, admitted]),
+        };
         short_hash(&format!("{first} {second} revocation {facts}"))
     }
 

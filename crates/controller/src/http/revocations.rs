@@ -1,14 +1,17 @@
-//! Revoking certificates, and listing what has been revoked.
+//! Revoking certificates, admitting new ones of a barred name, and listing what has been revoked.
 
 use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::{Page, Paging, Revocation, Revoke};
+use tidewater_api::{Admit, Page, Paging, Revocation, Revoke};
 use tidewater_cluster::store::{Catalog, RegistryUpdate, revocation_id};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, clock};
 use tidewater_ownership::{DiskName, HostName};
+use tidewater_policy::disks;
+use tidewater_registry::Inspection;
 use tidewater_transport::{Identity, Role, filed_under};
+use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
@@ -18,6 +21,7 @@ use crate::exposure;
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_revocations, revoke))
+        .routes(routes!(admit))
         .routes(routes!(revoke_host))
 }
 
@@ -39,7 +43,8 @@ async fn list_revocations(
     revocations.await.map(Json)
 }
 
-/// Revokes certificates of any role. Controllers and agents close the connections that use them.
+/// Revokes certificates of any role. Controllers and agents close the connections that use them. A member of etcd that
+/// shows one is removed from etcd.
 #[utoipa::path(post, path = "/v1/revocations", tag = "certificates",
     responses((status = OK, body = Revocation)))]
 async fn revoke(
@@ -48,6 +53,52 @@ async fn revoke(
     Json(request): Json<Revoke>,
 ) -> Reply<Revocation> {
     commit(&controller, &caller, &request).await.map(Json)
+}
+
+/// Accepts one new certificate of a name that is barred.
+#[utoipa::path(post, path = "/v1/revocations/admissions", tag = "certificates",
+    responses((status = OK, body = Revocation)))]
+async fn admit(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<Admit>,
+) -> Reply<Revocation> {
+    let new = Identity {
+        role: request.role,
+        name: request.name,
+        issued_at: request.issued_at,
+        serial: request.serial,
+    };
+    let (role, name) = filed_under(new.role, &new.name);
+    let id = revocation_id(role, &name);
+    let decision = controller.decide(&caller, |cluster| {
+        let earlier = cluster.catalog.revocations.get(&id);
+        let earlier = earlier.filter(|it| it.series.is_some()).ok_or_else(|| {
+            ApiError::not_found(format!("{new} is not barred, so there is nothing to admit"))
+        })?;
+        let mut revocation = earlier.value.clone();
+        revocation.admitted.insert(new.serial.clone());
+        let enforced = tidewater_transport::Revocation::from(&revocation);
+        if enforced.covers(&new) {
+            return Err(ApiError::conflict(format!(
+                "that certificate of {new} is revoked, by its serial number or by its date. Issue a new one"
+            )));
+        } else if enforced.numbered().any(|serial| serial == new.serial) {
+            return Err(ApiError::conflict(format!(
+                "etcd refuses all that this authority issues to {new}, because it was not told of the revocation. \
+                 Issue a certificate to another name, or first revoke this one again with --authority"
+            )));
+        } else if revocation.admitted.len() > Revocation::SERIALS_MAX {
+            return Err(ApiError::conflict(format!(
+                "at most {} certificates can be admitted for {new}. Use another name",
+                Revocation::SERIALS_MAX
+            )));
+        }
+        let update = cluster.new_update().replace(id.as_str(), Some(earlier), &revocation);
+        let note = format!("certificate {} of {new} is admitted", new.serial);
+        Ok((update.note(note), revocation))
+    });
+    decision.await.map(Json)
 }
 
 /// Revokes every certificate that was issued to a host until now.
@@ -87,16 +138,17 @@ async fn commit(
         ));
     }
     let leader = controller.security.identity();
-    let (mut members, mut shown) = (Vec::new(), controller.postdated.all());
-    if request.role == Role::Controller {
-        for member in exposure::inspect(controller).await {
-            let identity = member
-                .certificate
-                .and_then(|it| Identity::from_certificate(&it));
-            shown.extend(identity.clone());
-            members.push(identity.filter(|_| member.has_answered));
-        }
-    }
+    let inspected = match request.role {
+        Role::Controller => exposure::inspect(controller).await,
+        _ => Vec::new(),
+    };
+    let members = Vec::from_iter(
+        inspected
+            .iter()
+            .map(|it| shown_by(it).filter(|_| it.has_answered)),
+    );
+    let shown =
+        (controller.postdated.all().into_iter()).chain(inspected.iter().filter_map(shown_by));
     // A time covers neither a postdated certificate, nor any in etcd's list. A member shows that of its machine's controller.
     let mut request = request.clone();
     if request.every_certificate {
@@ -106,13 +158,18 @@ async fn commit(
             name: name.into_owned(),
             issued_until: Some(jiff::Timestamp::MAX),
             serials: Default::default(),
+            bar: None,
         };
-        request.serials.extend(
-            shown
-                .into_iter()
-                .filter(|it| ever.covers(it))
-                .map(|it| it.serial),
-        );
+        request
+            .serials
+            .extend(shown.filter(|it| ever.covers(it)).map(|it| it.serial));
+        if request.role == Role::Guest {
+            let postdated = controller.read(|cluster| {
+                let record = cluster.catalog.named(&request.name.parse().ok()?)?;
+                Some(disks::postdated_serials(cluster, record))
+            });
+            request.serials.extend(postdated.into_iter().flatten());
+        }
     }
     // The time is kept in whole seconds. It is rounded up, to cover all that was issued before the
     // request, and then waited for, to cover nothing that is issued after the answer.
@@ -128,10 +185,33 @@ async fn commit(
         )
     });
     let revocation = decision.await?;
+    // etcd checks no list when it calls a peer. A member that has never been seen has the name of its machine's controller.
+    let is_revoked = |member: &&Inspection| match shown_by(member) {
+        Some(certificate) => covers(&revocation, &certificate),
+        None => {
+            let is_named = member.name.as_ref() == Some(&request.name);
+            request.every_certificate && member.certificate.is_none() && is_named
+        }
+    };
+    for Inspection { address, .. } in inspected.iter().filter(is_revoked) {
+        let removed = controller.store.registry.remove_member(*address).await;
+        removed.map_err(|error| {
+            ApiError::unavailable(format!(
+                "the certificate is revoked, but the member of etcd at {address} may still be sent the registry, \
+                 because it could not be removed: {error}. Give the command again"
+            ))
+        })?;
+        tracing::warn!(%address, by = caller.name, "a revoked member has been removed from etcd");
+    }
     if request.every_certificate {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     Ok(revocation)
+}
+
+/// The holder of the certificate that `member` has last shown, if that has one.
+fn shown_by(member: &Inspection) -> Option<Identity> {
+    Identity::from_certificate(member.certificate.as_ref()?)
 }
 
 /// Adds `request` to what is already revoked under its role and name. Nothing is ever taken away.
@@ -173,6 +253,10 @@ fn decide(
     revocation.serials.extend(request.serials.iter().cloned());
     if request.every_certificate {
         revocation.at_unix_seconds = revocation.at_unix_seconds.max(now_unix_seconds);
+        if role.has_series() && cluster.catalog.cluster_version() >= Version::BARRED_NAMES {
+            revocation.series = Some(revocation.series.unwrap_or(0).saturating_add(1));
+            revocation.admitted.clear();
+        }
     }
     if revocation.serials.len() > Revocation::SERIALS_MAX {
         return Err(ApiError::conflict(format!(

@@ -273,11 +273,9 @@ fn proven_revocation(backup: &serde_json::Value, name: String) -> Revocation {
     let at_unix_seconds = u64::from(u32::MAX);
     let facts = serde_json::json!([Role::Operator, name, at_unix_seconds, []]);
     Revocation {
-        role: Role::Operator,
-        name,
         at_unix_seconds,
-        serials: Default::default(),
         proof: Some(proof(backup, &format!("revocation {facts}"))),
+        ..Revocation::of_none(Role::Operator, &name)
     }
 }
 

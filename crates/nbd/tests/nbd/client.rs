@@ -136,6 +136,7 @@ async fn a_revoked_guest_is_cut_off_and_stays_out() {
     assert_usable(&client, 512).await;
 
     let revocation = Revocation {
+        bar: None,
         role: Role::Guest,
         name: "db".into(),
         issued_until: Some(Timestamp::now()),

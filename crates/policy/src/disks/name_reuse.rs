@@ -15,7 +15,7 @@ use tidewater_api::Revocation;
 use tidewater_cluster::store::{RegistryUpdate, Tombstone, revocation_id};
 use tidewater_cluster::{Cluster, clock, own_name};
 use tidewater_ownership::{DiskId, DiskName, DiskRecord};
-use tidewater_transport::Role;
+use tidewater_transport::{Role, Serial};
 
 /// A stored time that is further ahead than this is from a clock that was wrong. Certificates allow clocks as much.
 const SKEW_MAX: SignedDuration = SignedDuration::from_hours(1);
@@ -50,19 +50,24 @@ fn former_disks<'a>(
     gone.chain(listed.map(move |it| (it.id, now)))
 }
 
-/// Adds to the `update` that deletes a disk the revocation of those certificates that its guests have shown, and that
-/// are dated in the future. The next disk would take them for its own.
-pub(super) fn revoke_postdated(
-    cluster: &Cluster,
-    update: RegistryUpdate,
-    record: &DiskRecord,
-) -> RegistryUpdate {
+/// The certificates that the disk's guests have shown, and that are dated in the future.
+pub fn postdated_serials(cluster: &Cluster, record: &DiskRecord) -> BTreeSet<Serial> {
     let now = Timestamp::now();
     let hosts = BTreeSet::from_iter(record.copies().map(|(at, _)| &at.host));
     let shown = (hosts.into_iter().filter_map(|it| cluster.host_status(it)))
         .flat_map(|status| &status.recent_certificates)
         .filter(|it| it.disk == record.id && it.issued_at > now);
-    let serials = BTreeSet::from_iter(shown.map(|it| it.serial.clone()));
+    shown.map(|it| it.serial.clone()).collect()
+}
+
+/// Adds to the `update` that deletes a disk the revocation of its [`postdated_serials`]. The next disk would take those
+/// certificates for its own.
+pub(super) fn revoke_postdated(
+    cluster: &Cluster,
+    update: RegistryUpdate,
+    record: &DiskRecord,
+) -> RegistryUpdate {
+    let serials = postdated_serials(cluster, record);
     if serials.is_empty() {
         return update;
     }

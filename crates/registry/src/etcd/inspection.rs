@@ -42,6 +42,7 @@ pub(super) async fn inspect(members: &Members, stranger: ClientConfig) -> Vec<In
             tokio::join!(timeout(ANSWER_TIMEOUT, page), try_ports(&member, stranger));
         Inspection {
             address,
+            name: members.listed_at(address).map(|it| it.name),
             has_answered: matches!(page, Ok(Ok(_))),
             certificate: connector.certificate(address),
             open_ports: member.findings.open_ports.lock().1.clone(),

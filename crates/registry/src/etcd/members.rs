@@ -89,6 +89,13 @@ impl Members {
         }
     }
 
+    /// The voting member that `address` leads to, as etcd last listed it.
+    pub(super) fn listed_at(&self, address: SocketAddr) -> Option<ListedMember> {
+        let member = self.all().into_iter().find(|it| it.address == address)?;
+        let voters = &self.listed.lock().voters;
+        voters.iter().find(|it| may_be_at(it, &member)).cloned()
+    }
+
     /// Takes in etcd's list of `voters`, and connects to those that no given address leads to.
     pub(super) fn follow(&self, voters: Vec<ListedMember>) {
         let is_given = |voter: &&ListedMember| {

@@ -241,6 +241,17 @@ impl Method for MemberList {
 }
 
 #[derive(Clone, PartialEq, Message)]
+pub(super) struct MemberRemove {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+}
+
+impl Method for MemberRemove {
+    const PATH: &str = "/etcdserverpb.Cluster/MemberRemove";
+    type Response = MemberListResponse;
+}
+
+#[derive(Clone, PartialEq, Message)]
 pub(super) struct MemberListResponse {
     #[prost(message, required, tag = "1")]
     pub header: Header,
@@ -252,6 +263,8 @@ pub(super) struct MemberListResponse {
 pub(super) struct ListedMember {
     #[prost(uint64, tag = "1")]
     pub id: u64,
+    #[prost(string, tag = "2")]
+    pub name: String,
     #[prost(string, repeated, tag = "3")]
     pub peer_urls: Vec<String>,
     #[prost(string, repeated, tag = "4")]

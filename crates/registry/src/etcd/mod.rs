@@ -14,14 +14,15 @@ mod own_member;
 mod run;
 mod watch;
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use rustls::ClientConfig;
+use tokio::time::{Instant, sleep};
 
 use self::{
     cluster::{Cluster, leader_request},
-    messages::{Compare, KeyValue, MemberStatus, Operation, Range, Txn},
+    messages::{Compare, KeyValue, MemberList, MemberRemove, MemberStatus, Operation, Range, Txn},
 };
 pub use self::{
     guard::{Guard, Release},
@@ -36,6 +37,10 @@ use crate::{
 /// The most entries in one page of a listing, which bounds the size of a response. The value is a
 /// judgement; with it, listing 40,000 records took 154 ms.
 const PAGE_ENTRIES: u64 = 4096;
+
+/// How long the removal of a member is tried. etcd refuses it until the others have been connected for 5 s.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(10);
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// A client of an etcd cluster.
 #[derive(Debug)]
@@ -148,6 +153,24 @@ impl Registry for Etcd {
 
     async fn inspect(&self, stranger: ClientConfig) -> Vec<Inspection> {
         inspection::inspect(&self.0.members, stranger).await
+    }
+
+    async fn remove_member(&self, address: SocketAddr) -> Result<(), Error> {
+        let Some(id) = self.0.members.listed_at(address).map(|it| it.id) else {
+            return Ok(());
+        };
+        let deadline = Instant::now() + REMOVAL_TIMEOUT;
+        // The request may reach several members, and fails at all but the first.
+        while let Err(error) = self.0.ask(MemberRemove { id }).await {
+            let listed = self.0.ask(MemberList {}).await;
+            if listed.is_ok_and(|list| list.members.iter().all(|it| it.id != id)) {
+                break;
+            } else if Instant::now() > deadline {
+                return Err(error);
+            }
+            sleep(REMOVAL_RETRY_DELAY).await;
+        }
+        Ok(())
     }
 
     async fn refuses_changes(&self) -> bool {

@@ -1,6 +1,6 @@
 //! `tls revoke`: works out which certificates the operator means, and has the cluster revoke them.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use clap::{ArgGroup, Args};
@@ -19,7 +19,7 @@ pub(crate) struct RevokeArguments {
     #[arg(long, requires = "name", conflicts_with_all = ["certificate", "serial"])]
     role: Option<Role>,
     /// Revoke every certificate that was issued to this name until now. The cluster knows the names
-    /// of its hosts and disks. For any other name, give --authority too
+    /// of its hosts and disks. For any other name, give --authority too, or the name stays barred
     #[arg(long, requires = "role")]
     name: Option<String>,
     /// Revoke only the certificate in this file, or in this --tls directory
@@ -28,7 +28,8 @@ pub(crate) struct RevokeArguments {
     /// Revoke only the certificate that has this serial number in `tls list`
     #[arg(long, value_name = "HEX", requires = "authority")]
     serial: Option<Serial>,
-    /// The authority's directory, which lists what it has issued. Its key is not read
+    /// The authority's directory, which lists what it has issued. It is told of the revocation, so that
+    /// what it issues later works. Its key is not read
     #[arg(long, value_name = "CA_DIR", conflicts_with = "certificate")]
     authority: Option<PathBuf>,
     // Off by default. There is no gain to measure. It is off so that a mistyped name is not reported as revoked.
@@ -41,18 +42,27 @@ pub(crate) struct RevokeArguments {
 impl RevokeArguments {
     pub(super) async fn run(self, access: &Access, output: &Output) -> anyhow::Result<()> {
         let client = access.client()?;
+        let directory = self.authority.clone();
         let request = self.into_request(access)?;
         let revocation = client.revoke(&request).await?;
         let Revoke { role, name, .. } = &request;
-        let text = match request.serials.first() {
+        let mut text = match request.serials.first() {
             Some(serial) if !request.every_certificate => {
                 format!("Revoked certificate {serial} of {role} {name}.")
             }
             _ => format!(
-                "Revoked every certificate issued to {role} {name} until now. A newly issued one \
-                 will work."
+                "Revoked every certificate issued to {role} {name} until now. {}",
+                prepare_replacement(&request, revocation.series, directory.as_deref())
             ),
         };
+        if *role == Role::Controller {
+            text +=
+                " If a member of etcd showed such a certificate, it has been removed from etcd.";
+        }
+        if *role == Role::Controller && revocation.serials.is_empty() {
+            text += " etcd still admits one from another authority or an earlier release, until you give its \
+                     --certificate or --authority.";
+        }
         output.answer(&revocation, text)
     }
 
@@ -94,6 +104,32 @@ impl RevokeArguments {
             name,
         })
     }
+}
+
+/// Tells the authority in `directory` which `series` the cluster now accepts, if the name is barred. Returns how the
+/// name gets a certificate that works.
+fn prepare_replacement(request: &Revoke, series: Option<u32>, directory: Option<&Path>) -> String {
+    let Some(series) = series else {
+        return "A newly issued one will work.".to_owned();
+    };
+    let why = match directory {
+        Some(directory) => {
+            match authority::begin_series(directory, request.role, &request.name, series) {
+                Ok(()) => {
+                    return format!(
+                        "One that {} issues from now on will work.",
+                        directory.display()
+                    );
+                }
+                Err(error) => format!(", because the authority could not be told ({error})"),
+            }
+        }
+        None => String::new(),
+    };
+    format!(
+        "That name stays barred{why}. Use another, run this again with --authority, or give a new certificate to \
+         `tidewater tls admit`."
+    )
 }
 
 /// Builds a request to revoke one certificate, and no other that has the same name.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Subcommand;
 use serde_json::json;
+use tidewater_api::Admit;
 use tidewater_api::units::parse_duration;
 use tidewater_transport::{Role, authority};
 
@@ -53,6 +54,12 @@ pub(crate) enum TlsCommand {
     },
     /// Have the cluster refuse certificates of any role, and close the connections that use them
     Revoke(RevokeArguments),
+    /// Have the cluster accept a new certificate of a name that a revocation has barred
+    Admit {
+        /// The new certificate, or the --tls directory that has it
+        #[arg(value_name = "FILE|DIR")]
+        certificate: PathBuf,
+    },
     /// List what the cluster has revoked
     Revoked,
     /// Write what the cluster has revoked as a certificate revocation list, for an etcd that does
@@ -97,6 +104,17 @@ impl TlsCommand {
                 output.show(&issued.map(ListedCertificate::from).collect::<Vec<_>>())
             }
             Self::Revoke(arguments) => arguments.run(access, output).await,
+            Self::Admit { certificate } => {
+                let new = access.security()?.identify_file(&certificate)?;
+                let text = format!("Admitted certificate {} of {new}.", new.serial);
+                let request = Admit {
+                    role: new.role,
+                    name: new.name,
+                    serial: new.serial,
+                    issued_at: new.issued_at,
+                };
+                output.answer(&access.client()?.admit(&request).await?, text)
+            }
             Self::Revoked => output.show(&access.client()?.revocations().await?),
             Self::Crl { authority, out } => {
                 let revoked = access.client()?.revocations().await?;

@@ -50,7 +50,7 @@ impl Row for ListedCertificate {
 }
 
 impl Row for Revocation {
-    const HEADINGS: &[&str] = &["ROLE", "NAME", "ALL ISSUED UNTIL", "SERIALS"];
+    const HEADINGS: &[&str] = &["ROLE", "NAME", "ALL ISSUED UNTIL", "SERIALS", "BARRED"];
     const WHEN_NONE: &str = "No certificate has been revoked.";
 
     fn cells(&self) -> Vec<String> {
@@ -60,7 +60,8 @@ impl Row for Revocation {
             self.role,
             self.name,
             or_dash(until.map(moment)),
-            joined(&serials)
+            joined(&serials),
+            or_dash(self.series.map(|_| "yes"))
         ]
     }
 }

@@ -26,7 +26,7 @@ Type=exec
 ExecStart=
 ExecStart=/usr/bin/tidewater etcd-guard --tls /etc/etcd/tidewater -- /usr/bin/etcd $DAEMON_ARGS
 # Once this member has a log, the cluster exists. If it later loses that log, it must not form a new, empty cluster.
-ExecStartPost=+/bin/sh -c 'until [ -d /var/lib/etcd/tidewater/member/wal ]; do sleep 0.1; done; \
+ExecStartPost=+/bin/sh -c 'until ls $${ETCD_WAL_DIR:-/var/lib/etcd/tidewater/member/wal}/*.wal >/dev/null 2>&1; do sleep 0.1; done; \
     sed -i s/CLUSTER_STATE=new/CLUSTER_STATE=existing/ /etc/default/etcd; sync /etc/default/etcd /etc/default'
 ";
 

@@ -5,6 +5,7 @@
 //! [`issued`] lists what it has signed. [`requests`] certifies keys that were made elsewhere.
 //! Controllers and agents never need the authority's key.
 
+mod numbering;
 pub mod requests;
 pub mod revocation_list;
 
@@ -25,6 +26,7 @@ use rustls::pki_types::DnsName;
 use rustls::pki_types::pem::PemObject;
 use tempfile::NamedTempFile;
 
+pub use self::numbering::begin_series;
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_certificates};
 use crate::error::Error;
 use crate::identity::{ISSUED_AT_OID, Identity, Role, expiry};
@@ -97,7 +99,7 @@ pub fn issue(
     };
     let request = request(role, name, &addresses, validity)?;
     let key = generate_key().map_err(|error| unissuable(name, error))?;
-    let (trusted, certificate) = sign(authority, name, &request, &key)?;
+    let (trusted, certificate) = sign(authority, role, name, request, &key)?;
     record(authority, &certificate)?;
     install(out, &trusted, &key.serialize_pem(), &certificate)
 }
@@ -122,11 +124,17 @@ pub fn install(out: &Path, trusted: &str, key: &str, certificate: &str) -> Resul
 /// The caller must [`record`] it before giving it to anyone.
 fn sign(
     authority: &Path,
+    role: Role,
     name: &str,
-    request: &CertificateParams,
+    mut request: CertificateParams,
     key: &impl PublicKeyData,
 ) -> Result<(String, String), Error> {
     let (trusted, issuer) = load(authority)?;
+    request.serial_number = Some(
+        numbering::next_serial(authority, role, name)?
+            .to_bytes()
+            .into(),
+    );
     let certificate = request
         .signed_by(key, &issuer)
         .map_err(|error| unissuable(name, error))?;

@@ -61,10 +61,8 @@ pub fn certify(
 ) -> Result<String, Error> {
     let asked = CertificateSigningRequestParams::from_pem(signing_request)
         .map_err(|error| unissuable(name, error))?;
-    let mut contents = request(role, name, addresses, DEFAULT_VALIDITY)?;
-    // By default the serial number is a hash of the key, and a requester could send one key twice.
-    contents.serial_number = Some(random_bytes::<16>().to_vec().into());
-    Ok(sign(authority, name, &contents, &asked.public_key)?.1)
+    let contents = request(role, name, addresses, DEFAULT_VALIDITY)?;
+    Ok(sign(authority, role, name, contents, &asked.public_key)?.1)
 }
 
 /// Returns bytes that are fit for a secret.

@@ -20,7 +20,7 @@ use crate::revocation::Revocation;
 pub fn signed(authority: &Path, revocations: &[Revocation]) -> Result<Vec<u8>, Error> {
     let issued = issued(authority)?.into_iter().map(|issued| issued.identity);
     let covered = issued.filter(|identity| revocations.iter().any(|entry| entry.covers(identity)));
-    let listed = revocations.iter().flat_map(|entry| entry.serials.clone());
+    let listed = revocations.iter().flat_map(Revocation::numbered);
     let serials = covered.map(|identity| identity.serial).chain(listed);
     encode(&serials.collect(), &load(authority)?.1)
         .map_err(|error| Error::unusable(authority, error))

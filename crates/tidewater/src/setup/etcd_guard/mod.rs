@@ -2,15 +2,18 @@
 
 mod lineage;
 mod revocations;
+mod settings;
 
 use std::ffi::OsString;
+use std::future::pending;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
 use tidewater_registry::{Guard, OwnMember};
@@ -19,6 +22,7 @@ use tokio::process::{Child, Command};
 
 use self::lineage::Lineage;
 use self::revocations::RevocationList;
+use self::settings::Settings;
 use super::system;
 
 /// The file below etcd's data directory that lists the other members, because its settings name only the first ones.
@@ -54,16 +58,29 @@ fn address_in(url: &str) -> Result<SocketAddr, &'static str> {
     address.ok_or("give a URL with an IP address and a port, such as https://10.0.0.1:2379")
 }
 
-/// Whether etcd is told to force a new cluster, by its command line or else by its `variable`.
-fn is_forced(command: &[OsString], variable: Option<&str>) -> bool {
-    let words = command.iter().filter_map(|word| word.to_str());
-    let flags = words.filter_map(|word| Some(word.strip_prefix('-')?.trim_start_matches('-')));
-    let mut values = flags.filter_map(|flag| match flag.strip_prefix("force-new-cluster")? {
-        "" => Some("true"),
-        rest => rest.strip_prefix('='),
-    });
-    let value = values.next_back().or(variable);
-    matches!(value, Some("1" | "t" | "T" | "true" | "True" | "TRUE"))
+/// Whether a member has written its log in `directory`, which an operator may have made beforehand.
+fn has_log(directory: &Path) -> bool {
+    match fs::read_dir(directory) {
+        Ok(files) => (files.flatten()).any(|it| it.path().extension() == Some("wal".as_ref())),
+        Err(error) => error.kind() != ErrorKind::NotFound,
+    }
+}
+
+/// Returns if the `member` works although it has no log in `directory`. A script between the guard and etcd can change
+/// etcd's settings unseen.
+async fn until_log_is_missed(directory: &Path, member: &OwnMember) {
+    loop {
+        let is_working = member
+            .entries(&tidewater_controller::revoked_controllers_prefix())
+            .await
+            .is_some();
+        if has_log(directory) {
+            return pending().await;
+        } else if is_working {
+            return;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// A leader that is stopped in good order first hands over to another member.
@@ -84,6 +101,8 @@ impl EtcdGuard {
         security: &Security,
         stop: impl Future<Output = ()>,
     ) -> Result<()> {
+        let settings = Settings(&self.command);
+        let log = settings.log_directory(&self.data_dir)?;
         let mut stop = pin!(stop);
         let tls = security.store_client_config();
         let own = self.advertise_client_urls;
@@ -92,7 +111,7 @@ impl EtcdGuard {
             .with_peer_port(for_peers.map(SocketAddr::port));
         let (member, lineage) = (OwnMember::new(own, tls), Lineage(&self.data_dir));
         loop {
-            if self.may_have_forgotten() {
+            if self.may_have_forgotten(&log) {
                 tracing::info!(
                     "etcd starts once the other members have a quorum, or the machines of a majority are up"
                 );
@@ -107,7 +126,7 @@ impl EtcdGuard {
             let mut etcd = Command::new(&self.command[0]);
             etcd.args(&self.command[1..]);
             let revoked = (security.is_tls())
-                .then(|| RevocationList::install(&self.data_dir, &self.command, &mut etcd));
+                .then(|| RevocationList::install(&self.data_dir, settings, &mut etcd));
             let etcd = etcd.spawn();
             let mut etcd =
                 etcd.with_context(|| format!("cannot run {}", self.command[0].display()))?;
@@ -130,6 +149,14 @@ impl EtcdGuard {
                 Some(()) = self.until_restart_is_due(revoked, &member) => {
                     tracing::info!("etcd restarts, to close the connections of a revoked certificate");
                     stop_in_order(&mut etcd).await?;
+                }
+                () = until_log_is_missed(&log, &member) => {
+                    stop_in_order(&mut etcd).await?;
+                    bail!(
+                        "etcd does not keep its log in {}, so it would never be held back. Give it ETCD_DATA_DIR or \
+                         ETCD_WAL_DIR where its guard sees them too",
+                        log.display()
+                    );
                 }
                 never = lineage.keep_current(&member) => match never {},
             }
@@ -159,9 +186,9 @@ impl EtcdGuard {
 
     /// A member without a log has never voted, and etcd refuses to start one that has lost its log. Whoever forces
     /// a new cluster has given the other members up.
-    fn may_have_forgotten(&self) -> bool {
+    fn may_have_forgotten(&self, log: &Path) -> bool {
         let variable = env::var("ETCD_FORCE_NEW_CLUSTER").ok();
-        self.data_dir.join("member/wal").exists() && !is_forced(&self.command, variable.as_deref())
+        has_log(log) && !Settings(&self.command).is_forced(variable.as_deref())
     }
 
     /// Where the other members serve clients, as far as this one last knew.
@@ -179,30 +206,6 @@ impl EtcdGuard {
         let json = serde_json::json!(others).to_string();
         if let Err(error) = system::write_public(&self.data_dir.join(OTHERS_FILE), &json) {
             tracing::warn!(%error, "cannot store the addresses of etcd's other members");
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_new_cluster_is_forced_in_every_way_that_etcd_knows() {
-        for (flag, variable, expected) in [
-            ("--force-new-cluster", None, true),
-            ("-force-new-cluster=true", None, true),
-            ("--debug", Some("1"), true),
-            ("--debug", None, false),
-            ("--debug", Some("false"), false),
-            ("--force-new-cluster=false", None, false),
-        ] {
-            let command = ["etcd".into(), flag.into()];
-            assert_eq!(
-                is_forced(&command, variable),
-                expected,
-                "{flag} {variable:?}"
-            );
         }
     }
 }

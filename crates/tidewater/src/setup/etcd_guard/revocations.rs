@@ -4,8 +4,6 @@
 //! can also delete its revocation from the registry. A copy lies beside the data directory, which a restore replaces.
 
 use std::collections::BTreeSet;
-use std::env;
-use std::ffi::OsString;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -18,13 +16,11 @@ use tidewater_transport::authority::{PUBLIC_MODE, revocation_list, write_atomica
 use tokio::process::Command;
 
 use super::POLL_INTERVAL;
+use super::settings::{Settings, variable_of};
 
 const FILE: &str = "tidewater-revoked.crl";
-/// The flag and the variable with which etcd is given a list, for each of its ports.
-const SETTINGS: [(&str, &str); 2] = [
-    ("client-crl-file", "ETCD_CLIENT_CRL_FILE"),
-    ("peer-crl-file", "ETCD_PEER_CRL_FILE"),
-];
+/// The flags with which etcd is given a list, for each of its ports.
+const FLAGS: [&str; 2] = ["client-crl-file", "peer-crl-file"];
 
 /// The list of one member.
 pub(super) struct RevocationList {
@@ -38,27 +34,22 @@ pub(super) struct RevocationList {
 }
 
 impl RevocationList {
-    /// Makes the list of the member that `command` runs on `data`, and gives it to `etcd`, which is to run that.
-    pub(super) fn install(data: &Path, command: &[OsString], etcd: &mut Command) -> Self {
+    /// Makes the list of the member that has these `settings` and `data`, and gives it to `etcd`, which is to run that.
+    pub(super) fn install(data: &Path, settings: Settings, etcd: &mut Command) -> Self {
         let directory = data.join("member");
         let path = directory.join(FILE);
-        let given = |(flag, variable)| value_of(command, flag).or_else(|| env::var_os(variable));
         let mut list = Self {
-            operators: SETTINGS
-                .into_iter()
-                .filter_map(given)
-                .map(Into::into)
-                .collect(),
+            operators: Vec::from_iter(FLAGS.iter().filter_map(|flag| settings.path(flag))),
             stored: read(&path),
             spare: data.with_added_extension("revoked.crl"),
             directory,
         };
         list.extend(read(&list.spare).into_iter().flatten());
         // etcd refuses every connection if its list is missing.
-        for (flag, variable) in SETTINGS.into_iter().filter(|_| list.stored.is_some()) {
-            match value_of(command, flag) {
-                Some(_) => etcd.arg(format!("--{flag}")).arg(&path),
-                None => etcd.env(variable, &path),
+        for flag in FLAGS.into_iter().filter(|_| list.stored.is_some()) {
+            match settings.has_flag(flag) {
+                true => etcd.arg(format!("--{flag}")).arg(&path),
+                false => etcd.env(variable_of(flag), &path),
             };
         }
         list
@@ -73,7 +64,12 @@ impl RevocationList {
                 .await;
             let revocations = (entries.iter().flatten())
                 .filter_map(|it| serde_json::from_slice::<Revocation>(&it.value).ok());
-            if self.extend(revocations.flat_map(|it| it.serials)) {
+            let enforced = Vec::from_iter(revocations.map(|it| (&it).into()));
+            if self.extend(
+                enforced
+                    .iter()
+                    .flat_map(tidewater_transport::Revocation::numbered),
+            ) {
                 return;
             }
         }
@@ -112,19 +108,4 @@ impl RevocationList {
 
 fn read(path: &Path) -> Option<BTreeSet<Serial>> {
     revocation_list::serials(&fs::read(path).ok()?)
-}
-
-/// The value that a command line of etcd's gives `flag`.
-fn value_of(command: &[OsString], flag: &str) -> Option<OsString> {
-    command.iter().enumerate().rev().find_map(|(at, word)| {
-        match word
-            .to_str()?
-            .strip_prefix('-')?
-            .trim_start_matches('-')
-            .strip_prefix(flag)?
-        {
-            "" => command.get(at + 1).cloned(),
-            rest => rest.strip_prefix('=').map(Into::into),
-        }
-    })
 }

@@ -447,6 +447,43 @@ fn a_revocation_by_name_covers_a_certificate_that_the_authority_has_no_record_of
     })
 }
 
+#[test]
+fn a_name_that_is_revoked_without_its_authority_stays_barred_until_a_certificate_is_admitted()
+-> Result<()> {
+    under_tls(|cluster| {
+        let works = |tls: &Path| cluster.cli().with_identity(tls).hosts();
+        let admit = |tls: &Path| cluster.operate(&format!("tls admit {}", tls.display()));
+        let revoke = "tls revoke --role operator --name olga --force";
+        let old = issue_another(cluster, Role::Operator, "olga")?;
+        refused(admit(&old), "not barred")?;
+        cluster.operate(revoke)?;
+        let new = issue_another(cluster, Role::Operator, "olga")?;
+        let other = issue_another(cluster, Role::Operator, "olga")?;
+        refused(works(&new), "revoked")?;
+        refused(admit(&old), "is revoked")?;
+
+        // The hosts give the admission back to a registry that has lost it.
+        let controller = cluster.node("controller-0");
+        controller.stop()?;
+        let snapshot = controller.snapshot()?;
+        controller.start()?;
+        admit(&new)?;
+        works(&new)?;
+        let file = cluster.node("ash").data_dir().join("revocations.json");
+        wait_until("ash to store the admission", TIMEOUT, || {
+            Ok(fs::read_to_string(&file)?.contains("admitted"))
+        })?;
+        controller.kill();
+        controller.roll_back(&snapshot)?;
+        controller.start()?;
+        wait_for("the admission to return", TIMEOUT, || Ok(works(&new)?))?;
+        refused(works(&other), "revoked")?;
+
+        cluster.operate(revoke)?;
+        refused(works(&new), "revoked")
+    })
+}
+
 /// Reads the head of one HTTP request. It returns `None` if the connection ends first.
 async fn request_head(connection: &mut tidewater_transport::Connection) -> Option<String> {
     let mut head = Vec::new();
@@ -461,11 +498,8 @@ fn an_agent_asks_a_revoked_controller_for_no_more_orders_on_an_open_connection()
     under_tls(|cluster| {
         let thief = Security::load(cluster.issue("controller", "stolen")?)?;
         let revocation = Revocation {
-            proof: None,
-            role: Role::Controller,
-            name: "stolen".into(),
-            at_unix_seconds: 0,
             serials: [thief.identity().context("no identity")?.serial].into(),
+            ..Revocation::of_none(Role::Controller, "stolen")
         };
         let orders = Orders {
             revoked: vec![revocation],
