@@ -4,6 +4,7 @@ mod bad_sectors;
 mod density;
 mod failed_reads;
 mod lost_blocks;
+mod moving_block;
 mod thick;
 mod write_depth;
 
@@ -21,6 +22,7 @@ use tidewater_ownership::Validity;
 
 pub(crate) use self::bad_sectors::TRIAL_FILE;
 use self::failed_reads::FailedReads;
+use self::moving_block::MovingBlock;
 pub(crate) use self::write_depth::WriteDepth;
 use crate::checksums::{Checksums, Intent};
 use crate::drive_queue::CopyQueue;
@@ -75,6 +77,7 @@ pub struct Image {
     /// Why a sync failed, if one has.
     failure: OnceLock<String>,
     failed_reads: Arc<FailedReads>,
+    moving: Arc<MovingBlock>,
     unreadable: OnceLock<Arc<UnreadableBlocks>>,
     heat_map: WriteHeatMap,
     /// The state file of the copy whose image this is. A failure of either counts as a failure of
@@ -100,6 +103,7 @@ pub struct Image {
 impl Image {
     pub(crate) fn new(file: Arc<dyn File>, size_bytes: u64, state: Option<Arc<StateFile>>) -> Self {
         Self {
+            moving: MovingBlock::new(Arc::clone(&file)),
             file,
             checksums: None,
             size_bytes: size_bytes.into(),
@@ -126,6 +130,7 @@ impl Image {
     pub(crate) fn with_checksums(self, checksums: Arc<Checksums>) -> Self {
         Self {
             checksums: Some(Arc::clone(&checksums)),
+            moving: MovingBlock::new(checksums.clone()),
             file: checksums,
             ..self
         }
@@ -306,7 +311,7 @@ impl Image {
         bytes: ByteRange,
     ) -> impl Future<Output = io::Result<Buffer>> + Send + Unpin + use<> {
         let failed_reads = Arc::clone(&self.failed_reads);
-        let read = Arc::clone(&self.file).submit(Operation::Read(bytes.clone()));
+        let read = Arc::clone(&self.moving).read(bytes.clone());
         read.inspect_err(move |error| {
             if is_media_error(error) {
                 failed_reads.note_failure(bytes);
@@ -378,14 +383,27 @@ impl Image {
     /// call [`Image::check_hole`] first.
     pub(crate) fn unchecked_data_in(
         &self,
-        bytes: ByteRange,
+        mut bytes: ByteRange,
     ) -> impl Iterator<Item = io::Result<ByteRange>> {
-        data_in(&*self.file, bytes)
+        std::iter::from_fn(move || {
+            let search = || data_in(&*self.file, bytes.clone()).next().transpose();
+            let (data, moving) = self.moving.search(&bytes, search);
+            let data = data.map(|it| it.into_iter().chain(moving).min_by_key(|it| it.start));
+            bytes.start = data.iter().flatten().next().map_or(bytes.end, |it| it.end);
+            data.transpose()
+        })
+    }
+
+    /// Returns the first byte from `offset` on that the file system does not call a hole.
+    pub(crate) fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        let search = || self.file.seek_data(offset);
+        let (data, moving) = self.moving.search(&(offset..u64::MAX), search);
+        Ok(data?.into_iter().chain(moving.map(|it| it.start)).min())
     }
 
     /// Whether all of `bytes` is rightly a hole. It blocks.
     pub fn is_hole(&self, bytes: &ByteRange) -> io::Result<bool> {
-        let next_data = self.file.seek_data(bytes.start)?;
+        let next_data = self.seek_data(bytes.start)?;
         Ok(next_data.is_none_or(|data| data >= bytes.end) && self.first_data_in(bytes)?.is_none())
     }
 

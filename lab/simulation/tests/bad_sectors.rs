@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_simulation::Peer::Destination;
-use tidewater_simulation::{BadSector, Disk, Fault, World, seeds};
+use tidewater_simulation::{BadSector, Disk, Fault, World, interleaved, seeds};
 use tidewater_volume::storage::{Directory, Limits, block_on};
-use tidewater_volume::{BLOCK_BYTES, Volume};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, Volume};
 
 const IMAGE: &str = "image";
 
@@ -153,13 +153,74 @@ fn a_whole_block_is_moved_off_a_bad_sector_while_its_copy_serves() {
 }
 
 #[test]
+fn no_reader_sees_a_hole_while_a_partly_written_block_is_moved() {
+    seeds(0..20, || {
+        let mut world = moving();
+        let volume = Arc::clone(world.volume(None));
+        volume.image().set_thick(fastrand::bool());
+        (world.disk(None)).spoil(Path::new(IMAGE), 1, BadSector::Unwritable);
+        world.write(8..9);
+        let written = contents(&volume);
+        let (reader, rest) = (Arc::clone(&volume), written[4608..8192].to_vec());
+        let read = move || {
+            let image = reader.image();
+            assert!(!image.is_hole(&(4096..8192)).unwrap());
+            let data = image.data_in(4096..8192).next().unwrap().unwrap();
+            assert_eq!(data, 4096..8192);
+            assert!(image.read(4608..8192).unwrap() == rest);
+        };
+        interleaved(read, || volume.apply_staged()).unwrap();
+        assert!(contents(&volume) == written);
+        world.write(8..10);
+        volume.apply_staged().unwrap();
+        assert!(contents(&volume) != written);
+        assert!(volume.unreadable().get().is_empty());
+    });
+}
+
+#[test]
+fn the_unreadable_sectors_of_a_moved_block_are_lost_and_its_flushed_write_is_kept() {
+    seeds(0..150, || {
+        let mut world = moving();
+        let (disk, volume) = (world.disk(None).clone(), Arc::clone(world.volume(None)));
+        world.write(8..9);
+        let written = contents(&volume);
+        disk.spoil(Path::new(IMAGE), 1, BadSector::Unwritable);
+        disk.spoil(Path::new(IMAGE), 1, BadSector::Unreadable);
+        volume.flush().unwrap();
+        let check = |volume: &Arc<Volume>| {
+            for sector in 0..24 {
+                let read = block_on(volume.read(512 * sector as u64..512 * (sector as u64 + 1)));
+                let expected = &written[512 * sector..][..512];
+                let is_lost = (9..16).contains(&sector);
+                assert_eq!(read.ok().as_deref(), Some(expected).filter(|_| !is_lost));
+            }
+            assert_eq!(volume.unreadable().get(), [BlockRange::single(1)]);
+        };
+
+        let fault = [Fault::Kill, Fault::PowerCut][fastrand::usize(..2)];
+        if fastrand::bool() {
+            volume.apply_staged().unwrap();
+            check(&volume);
+        }
+        disk.arm(fault, fastrand::u32(..150));
+        assert!(volume.apply_staged().is_ok() || disk.is_down());
+        disk.crash(fault);
+        drop((volume, world));
+        disk.restart();
+        check(&open(&disk));
+    });
+}
+
+#[test]
 fn a_write_that_a_bad_sector_keeps_refusing_is_given_up_and_the_rest_is_served() {
     seeds(0..10, || {
         let mut world = moving();
         let volume = Arc::clone(world.volume(None));
         let old = contents(&volume);
         (world.disk(None)).spoil(Path::new(IMAGE), 1, BadSector::Unwritable);
-        // A block that is written only in part is not moved.
+        // The block cannot be moved, because the drive takes no write to a new block either.
+        world.disk(None).refuse_writes_to_new_files(true);
         world.write(0..15);
         world.write(16..24);
         let mut task = volume.tracker().unwrap().task().unwrap();
@@ -175,6 +236,7 @@ fn a_write_that_a_bad_sector_keeps_refusing_is_given_up_and_the_rest_is_served()
         }
         assert!(volume.image().failure().is_some());
         drop((task, volume));
+        world.disk(None).refuse_writes_to_new_files(false);
 
         let (disk, mut expected) = end(world, Fault::Kill);
         expected[4096..8192].copy_from_slice(&old[4096..8192]);

@@ -2,13 +2,14 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 
 use super::{Image, whole_blocks_in};
 use crate::error::Corruption;
-use crate::storage::{Directory, is_media_error, read_each_block, set_aside_if_bad};
+use crate::storage::{Directory, Operation, block_on, file_clock, is_media_error, read_each_block, set_aside_if_bad};
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, overlap, within};
 use crate::write_op::{WriteOp, net_effect};
 
@@ -95,10 +96,11 @@ impl Image {
     }
 
     fn holds(&self, write: &WriteOp) -> bool {
-        self.read(write.bytes()).is_ok_and(|found| {
-            let mut wanted = found.clone();
+        let read = Arc::clone(&self.file).submit(Operation::Read(write.bytes()));
+        block_on(read).is_ok_and(|found| {
+            let mut wanted = found.to_vec();
             write.overlay(&mut wanted, write.bytes().start);
-            found == wanted
+            found[..] == wanted
         })
     }
 
@@ -115,13 +117,12 @@ impl Image {
     }
 
     /// Writes the block at `offset` to another place on the drive. Its old contents go first, so `data`
-    /// must be durable elsewhere. Unless it `may_punch`, this fails where the block would be a hole for a moment.
+    /// must be durable elsewhere. Readers are given `data` until [`Image::end_relocation`], also after an error.
     pub(crate) fn relocate(
         &self,
         directory: &dyn Directory,
         offset: u64,
         data: Bytes,
-        may_punch: bool,
     ) -> io::Result<()> {
         // Each try that fails takes one bad block out of use.
         let mut tries =
@@ -130,18 +131,26 @@ impl Image {
         directory.remove(Path::new(TRIAL_FILE))?;
         if matches!(shared, Some(Ok(()))) {
             return Ok(());
-        } else if !may_punch {
-            return Err(rustix::io::Errno::IO.into());
         }
         let write = WriteOp::Data { offset, data };
+        self.moving.set(Some(write.clone()));
         let replace = || {
-            (self.reserve).spend(0, || self.punch(offset..offset + BLOCK_BYTES))?;
+            // Even a thick image must let go of this block.
+            let (block, began) = (offset..offset + BLOCK_BYTES, file_clock());
+            let freed = self.reserve.spend(0, || self.file.punch(block.clone()));
+            self.note_change(block);
+            freed.map(|()| self.tell_witness(began))?;
             // The write may first sync the map of holes, and reports any error that matters.
             drop(self.file.allocate(offset..offset + BLOCK_BYTES));
             self.apply_from_reserve(&write)
         };
         // ext4 gives the same block out again if its journal commits between the two.
         replace().or_else(|_| replace())
+    }
+
+    /// Says that the block of the last [`Image::relocate`] has been written.
+    pub(crate) fn end_relocation(&self) {
+        self.moving.set(None);
     }
 
     /// Gives the image a block that the drive has just taken, if the file system can share blocks. XFS

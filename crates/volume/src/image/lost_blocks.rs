@@ -11,6 +11,9 @@ use crate::storage::is_media_error;
 use crate::units::{BlockRange, BlockSet, ByteRange, in_memory, overlap, pieces, within};
 use crate::unreadable::UnreadableBlocks;
 
+/// How often a sector that is about to be replaced is read before it is given up.
+const READ_TRIES: usize = 3;
+
 impl Image {
     /// Gives a copy's own image its list of unreadable blocks. No other image has marks that count.
     pub(crate) fn set_unreadable(&self, list: &Arc<UnreadableBlocks>) {
@@ -41,6 +44,23 @@ impl Image {
         self.unreadable
             .get()
             .inspect(|it| it.note_lost(self, blocks));
+    }
+
+    /// Reads a `sector` of a block that the drive refuses to write, and that is about to be moved. The result is its mark
+    /// if the drive fails it again and again, while it reads another file. It blocks.
+    pub(crate) fn read_or_mark(&self, sector: ByteRange) -> io::Result<Bytes> {
+        let Some(list) = self.unreadable.get() else {
+            return self.read_shared(sector);
+        };
+        for _ in 0..READ_TRIES {
+            match self.read_shared(sector.clone()) {
+                Err(error) if is_media_error(&error) => list.expect_drive_answers()?,
+                read => return read,
+            }
+        }
+        let offset = sector.start;
+        tracing::error!(offset, "the drive can neither read nor write a sector, which is marked as lost");
+        Ok(Bytes::copy_from_slice(&list.marks().at(offset)))
     }
 
     /// Reads `bytes` for another image of the same disk, after that has failed with `error`. The result has marks for

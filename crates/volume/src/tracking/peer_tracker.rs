@@ -233,7 +233,7 @@ impl PeerTracker {
             return Ok(None);
         };
         if run.len() >= TRIM_BLOCKS_MIN.min(blocks_max) {
-            let data = self.image.file().seek_data(run.start * BLOCK_BYTES)?;
+            let data = self.image.seek_data(run.start * BLOCK_BYTES)?;
             let hole_end = data.map_or(backlog.unscanned().end, |offset| offset / BLOCK_BYTES);
             if hole_end >= run.end {
                 let hole_end = if backlog.widens_holes {
@@ -260,7 +260,7 @@ impl PeerTracker {
         };
         if run.len() >= TRIM_BLOCKS_MIN {
             // The image comes first, because a block is saved before it changes.
-            let data = self.image.file().seek_data(run.start * BLOCK_BYTES)?;
+            let data = self.image.seek_data(run.start * BLOCK_BYTES)?;
             let end = data.map_or(run.end, |offset| run.end.min(offset / BLOCK_BYTES));
             let saved = snapshot.first_old_data_in(&self.bytes(BlockRange::new(run.start, end)))?;
             let end = saved.map_or(end, |saved| saved.start / BLOCK_BYTES);

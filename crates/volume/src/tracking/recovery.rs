@@ -115,7 +115,7 @@ fn replay_log(
         if let Some(salt) = state.commits
             && (!writes.is_empty() || was_moving_block(directory)?)
         {
-            apply_committed(directory, image, salt, writes, false)?;
+            apply_committed(directory, image, salt, writes)?;
         }
         Ok(records)
     });

@@ -1,20 +1,22 @@
 //! What becomes of a write that the image refuses because of a bad sector.
 //!
-//! An open copy moves a block to another place on the drive, if the write replaces all of it or the file system can
-//! share blocks. Otherwise it leaves the write to recovery. That gives up one that was never flushed, as after a
-//! failed sync. One in the log may have been flushed, so its block is moved.
+//! Invariant: a bad sector costs only its own block. Suppose that a guest flushes a write to the first sector of block 5,
+//! which the drive can neither write nor read. The block is moved to another place on the drive, with that write and with
+//! [marks](crate::lost_marks) for the sectors that cannot be read. Reads of those fail as before, and all else goes on.
+//!
+//! A drive that takes no write elsewhere either leaves the write to recovery. That gives up one that was never flushed, as
+//! after a failed sync. One in the log may have been flushed, so the copy opens only once its block has been moved.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_bitmap::RangeSet;
 use tidewater_device::SECTOR_BYTES;
 
 use crate::image::{Image, TRIAL_FILE};
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, File, Operation, Slot, block_on, is_media_error};
-use crate::units::{BLOCK_BYTES, in_memory, pieces, within};
+use crate::units::{BLOCK_BYTES, BlockSet, in_memory, pieces, within};
 use crate::write_op::WriteOp;
 
 /// Holds the block that is being moved, because the log may have only a part of it.
@@ -42,16 +44,13 @@ pub(super) fn apply_unflushed(
     state.update(|state| state.cache = Cache::Lost)
 }
 
-/// Makes the writes of the log that has this `salt` durable in the image. If that `has_readers`, no byte that
-/// the writes leave alone is a hole even for a moment.
+/// Makes the writes of the log that has this `salt` durable in the image.
 pub(super) fn apply_committed(
     directory: &dyn Directory,
     image: &Arc<Image>,
     salt: u64,
     mut writes: Vec<WriteOp>,
-    has_readers: bool,
 ) -> io::Result<()> {
-    let written = RangeSet::from_iter(writes.iter().map(WriteOp::bytes));
     let name = Path::new(RELOCATION_FILE);
     let stored = Slot::<Relocation>::open(directory, name)?.map(|(_, stored)| stored);
     let has_file = stored.is_some();
@@ -73,24 +72,27 @@ pub(super) fn apply_committed(
         // The bad sector may be unreadable too, so only those are read that no write replaces.
         for sector in pieces(block.clone(), SECTOR_BYTES) {
             if !writes.iter().any(|it| it.bytes().contains(&sector.start)) {
-                data[within(&sector, block.start)].copy_from_slice(&image.read(sector.clone())?);
+                data[within(&sector, block.start)].copy_from_slice(&image.read_or_mark(sector.clone())?);
             }
         }
         (writes.iter()).for_each(|write| write.overlay(&mut data, block.start));
+        let lost = BlockSet::from_iter(image.lost_in(block.start, &data));
         let relocation: Relocation = (salt, block.start, data);
+        // No crash may leave a mark unlisted. But the list forgets a block that it finds sound before the mark has landed.
+        image.note_lost(&lost);
         Slot::create(directory, name, &relocation)?;
-        let may_punch = !has_readers || written.overlapping(block.clone()).eq([block.clone()]);
-        image.relocate(directory, block.start, relocation.2.into(), may_punch)?;
+        image.relocate(directory, block.start, relocation.2.into())?;
         image.sync()?;
+        image.note_lost(&lost);
     }
+    image.end_relocation();
     if has_file || !lacking.is_empty() {
         directory.remove(name)?;
     }
     Ok(())
 }
 
-/// Whether bad sectors keep `writes` from an open copy's image, and their blocks can be moved. Without sharing, a
-/// block is a hole for a moment as it is moved, and a reader must not see that in a part which no write covers.
+/// Whether bad sectors keep `writes` from an open copy's image, and the drive takes a write elsewhere.
 pub(super) fn can_move_refused_blocks(
     directory: &dyn Directory,
     image: &Image,
@@ -100,14 +102,10 @@ pub(super) fn can_move_refused_blocks(
     if lacking.is_empty() {
         return false;
     }
-    let partial = (lacking.iter()).find(|part| part.payload().len() as u64 != BLOCK_BYTES);
     // This syncs nothing, because a failed sync would cost the guest its writes.
     let try_out = |trial: Arc<dyn File>| {
         let write = Operation::write(0, vec![0; in_memory(BLOCK_BYTES)].into());
-        block_on(Arc::clone(&trial).submit(write))?;
-        partial.map_or(Ok(()), |part| {
-            trial.share_from(image.file(), part.blocks().to_bytes(u64::MAX))
-        })
+        block_on(trial.submit(write))
     };
     let name = Path::new(TRIAL_FILE);
     let tried = directory.create(name).and_then(try_out);

@@ -208,7 +208,7 @@ impl Migration {
                 self.run = blocks.to_bytes(self.size_bytes);
             }
             let ByteRange { start, end } = self.run;
-            let data_start = (image.file().seek_data(start)?).map_or(end, |at| at.min(end));
+            let data_start = (image.seek_data(start)?).map_or(end, |at| at.min(end));
             let window = data_start..end.min(data_start + PIECE_BYTES_MAX);
             let data = image.data_in(window.clone()).next().transpose()?;
             let data = data.unwrap_or(window.end..window.end);

@@ -232,6 +232,8 @@ impl Volume {
         }
         let backpressure = Arc::new(Backpressure::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
+        let unreadable = Arc::new(UnreadableBlocks::open(&directory, identity.disk)?);
+        image.set_unreadable(&unreadable);
         let tracker = Tracker::recover(
             &directory,
             &state,
@@ -249,8 +251,6 @@ impl Volume {
         } else {
             free_memory(&*directory, Piece::Writes);
         }
-        let unreadable = Arc::new(UnreadableBlocks::open(&directory, identity.disk)?);
-        image.set_unreadable(&unreadable);
         let whole_disk = BlockRange::covering(0..image.size_bytes());
         Ok(Some(Self {
             open_id: directory.salt()?,
