@@ -600,6 +600,45 @@ fn a_partly_overwritten_block_takes_only_its_other_sectors_from_a_current_copy()
 }
 
 #[test]
+fn a_copy_that_has_missed_writes_to_the_damaged_sectors_repairs_their_block() {
+    seeds(0..60, || {
+        let mut host = Host::filled();
+        let older = host.read(0).unwrap();
+        host.commit(&noise(3584..4096));
+        let (lent, mut right) = (host.read(0).unwrap(), host.read(0).unwrap());
+        for _ in 0..fastrand::u8(1..3) {
+            host.disk.damage(Path::new(IMAGE), fastrand::u64(..1536));
+        }
+        assert!(host.read(0).is_err());
+        for bytes in [0..512, 0..1024, 512..1024] {
+            let write = noise(bytes.clone());
+            host.commit(&write);
+            right[usize::try_from(bytes.start).unwrap()..][..write.payload().len()]
+                .copy_from_slice(write.payload());
+            match fastrand::u8(..3) {
+                0 => host.stop_and_start(),
+                1 => host.sums().keep_up().unwrap(),
+                _ => {}
+            }
+        }
+        let repair = |mut data: Vec<u8>| {
+            host.sums().add_overwritten(0, &mut data).unwrap();
+            host.sums().repair(0, data.into()).unwrap()
+        };
+        assert!(!repair(older) && !repair(Vec::new()));
+        if fastrand::bool() {
+            // Nothing vouches for a written sector that has been damaged in its turn.
+            host.disk.damage(Path::new(IMAGE), 7);
+            assert!(!repair(lent) && host.read(0).is_err());
+        } else {
+            assert!(repair(lent));
+            host.crash();
+            assert!(host.read(0).unwrap() == right);
+        }
+    });
+}
+
+#[test]
 fn a_damaged_block_is_sound_once_each_of_its_sectors_has_been_written() {
     seeds(0..20, || {
         let host = Host::filled();

@@ -1,4 +1,9 @@
 //! What is known of a damaged block, and which data may repair it.
+//!
+//! A damaged block that has been written in part has two checksums. Suppose that a bit has flipped in its first sector,
+//! and that the guest then writes that very sector. [`BlockDamage::right`] now fits no data, since it has taken in the
+//! flip. But in the block's own place, the table has the sum of the block before its damage and of the written sectors.
+//! That *proof* recognizes a copy which has missed the write, and whose other sectors are therefore right.
 
 use std::collections::BTreeMap;
 
@@ -51,4 +56,12 @@ impl BlockDamage {
 pub(super) fn sectors_in(block: u64, bytes: &ByteRange) -> u8 {
     let is_inside = |sector: &u64| bytes.contains(&(block * BLOCK_BYTES + sector * SECTOR_BYTES));
     (0..8).filter(is_inside).map(|sector| 1 << sector).sum()
+}
+
+/// Returns the share that the `sectors` of `block`, which have one bit each, have in its checksum.
+pub(super) fn sum_of_sectors(block: &[u8], sectors: u8) -> u32 {
+    const ZEROES: [u8; 512] = [0; 512];
+    let parts = block.chunks(ZEROES.len()).enumerate();
+    let parts = parts.map(|(at, it)| if sectors >> at & 1 == 1 { it } else { &ZEROES });
+    sums_of(parts).first().copied().unwrap_or(0)
 }

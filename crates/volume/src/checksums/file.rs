@@ -10,8 +10,8 @@ use futures_util::future::join;
 use tidewater_device::{Buffer, SECTOR_BYTES};
 
 use super::Checksums;
-use super::damage::sectors_in;
-use super::state::Intent;
+use super::damage::{sectors_in, sum_of_sectors};
+use super::state::{Intent, State};
 use super::sums::{SumsChange, by_page, pages_of};
 use super::table::{self, PAGE_BLOCKS, Page, UNKNOWN, sums_of};
 use crate::log::frame::zeroes;
@@ -30,17 +30,34 @@ struct Edge {
     old: Buffer,
     /// The checksum that the block had, unless it is a bad sector.
     found: Option<u32>,
+    /// Its [proof](super::damage), if it is damaged and has been written since.
+    proof: Option<u32>,
 }
 
 impl Checksums {
     /// Returns the checksums that `blocks` should have. They stay true only while the caller holds their range.
     pub(super) async fn look_up(&self, blocks: BlockRange) -> io::Result<Vec<u32>> {
+        self.look_up_and(blocks, State::correct).await
+    }
+
+    /// Returns the [proof](super::damage) of `block`, which is damaged and partly overwritten, unless a crash has lost it.
+    pub(super) async fn proof_of(&self, block: u64) -> io::Result<Option<u32>> {
+        let stored = self.look_up_and(BlockRange::single(block), |_, _, _| ());
+        Ok(Some(stored.await?[0]).filter(|it| *it != UNKNOWN))
+    }
+
+    async fn look_up_and(
+        &self,
+        blocks: BlockRange,
+        correct: fn(&State, BlockRange, &mut [u32]),
+    ) -> io::Result<Vec<u32>> {
         let (pages, mut loaded) = (pages_of(blocks), Vec::new());
         loop {
             let generations = {
                 let mut state = self.state.lock();
                 loaded.iter().for_each(|page| state.admit(page));
-                if let Some(sums) = state.look_up(blocks, &loaded) {
+                if let Some(mut sums) = state.look_up(blocks, &loaded) {
+                    correct(&state, blocks, &mut sums);
                     return Ok(sums);
                 }
                 Vec::from_iter(pages.clone().map(|page| state.sums.generation(page)))
@@ -295,16 +312,22 @@ impl Checksums {
             blocks.end - is_edge(blocks.end - 1),
         );
         let mut concerns_damage = start < end && state.clear_damage(BlockRange::new(start, end));
-        for &Edge { block, found, .. } in &edges {
+        for edge in &edges {
+            let Edge { block, found, .. } = *edge;
             let sum = &mut sums[in_memory(block - blocks.start)];
             *sum = found.map_or(UNKNOWN, |_| *sum);
             let mut is_sound = true;
             if let Some(damage) = state.damaged.get_mut(&block) {
                 // The right checksum changes by as much as the wrong one does.
-                damage.right ^= found.map_or(0, |found| found ^ *sum);
-                damage.overwritten |= sectors_in(block, &bytes);
+                let change = found.map_or(0, |found| found ^ *sum);
+                let replaced = sectors_in(block, &bytes) & !damage.overwritten;
+                let proof = edge.proof.unwrap_or(damage.right) ^ change;
+                damage.right ^= change;
+                damage.overwritten |= replaced;
                 is_sound = damage.overwritten == sectors_in(block, &whole);
-                *sum = if is_sound { *sum } else { damage.right };
+                if !is_sound {
+                    *sum = proof ^ sum_of_sectors(&edge.old, replaced);
+                }
             }
             concerns_damage |= !is_sound || state.clear_damage(BlockRange::single(block));
         }
@@ -353,7 +376,16 @@ impl Checksums {
                 Err(error) if is_media_error(&error) => (zeroes(in_memory(BLOCK_BYTES)), None),
                 Err(error) => return Err(error),
             };
-            edges.push(Edge { block, old, found });
+            let proof = match self.is_partly_overwritten(block) {
+                true => self.proof_of(block).await?,
+                false => None,
+            };
+            edges.push(Edge {
+                block,
+                old,
+                found,
+                proof,
+            });
         }
         Ok(edges)
     }

@@ -80,7 +80,7 @@ impl State {
         })
     }
 
-    /// Returns the checksums that `blocks` should have, or `None` if that takes a page which is neither
+    /// Returns the checksums that are stored for `blocks`, or `None` if that takes a page which is neither
     /// cached nor `loaded`.
     pub(super) fn look_up(&self, blocks: BlockRange, loaded: &[LoadedPage]) -> Option<Vec<u32>> {
         let mut sums = vec![0; in_memory(blocks.len())];
@@ -92,10 +92,14 @@ impl State {
                 .copy_from_slice(&stored[within(&part.numbers(), page * PAGE_BLOCKS)]);
         }
         self.sums.overlay(blocks, &mut sums);
+        Some(sums)
+    }
+
+    /// Turns the `sums` that are stored for `blocks` into those that they should have.
+    pub(super) fn correct(&self, blocks: BlockRange, sums: &mut [u32]) {
         for (block, damage) in self.damaged.range(blocks.numbers()) {
             sums[in_memory(block - blocks.start)] = damage.right;
         }
-        Some(sums)
     }
 
     /// Takes in a page that has been read, unless it has changed meanwhile.

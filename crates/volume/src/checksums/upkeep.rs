@@ -14,6 +14,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_device::Buffer;
 
+use super::damage::sum_of_sectors;
 use super::log::{self, Log, Settlement, SumsEntry, runs_of};
 use super::state::State;
 use super::sums::{SumsChange, blocks_of};
@@ -473,12 +474,24 @@ impl Checksums {
     }
 
     /// Lays the overwritten sectors of a damaged `block` over `data`, which is from a copy that may lack those writes.
+    /// If that copy has the block as it was before its damage, [`Checksums::repair`] takes the result.
     pub fn add_overwritten(&self, block: u64, data: &mut [u8]) -> io::Result<()> {
+        let blocks = BlockRange::single(block);
+        let range = self.ranges.enqueue(blocks.numbers(), Access::Read);
+        block_on(range.granted());
         let damage = self.state.lock().damaged.get(&block).copied();
-        if let Some(damage) = damage.filter(|it| it.overwritten != 0) {
-            let bytes = BlockRange::single(block).to_bytes(self.length.load(Ordering::Acquire));
-            let present = block_on(Arc::clone(&self.file).submit(Operation::Read(bytes)))?;
-            damage.copy_overwritten(&present, data);
+        let Some(damage) = damage.filter(|it| it.overwritten != 0) else {
+            return Ok(());
+        };
+        let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
+        let present = block_on(Arc::clone(&self.file).submit(Operation::Read(bytes)))?;
+        let proof = sum_of_sectors(data, u8::MAX) ^ sum_of_sectors(&present, damage.overwritten);
+        damage.copy_overwritten(&present, data);
+        if data.len() == present.len()
+            && block_on(self.proof_of(block))? == Some(proof)
+            && let Some(damage) = self.state.lock().damaged.get_mut(&block)
+        {
+            damage.right = sum_of_sectors(data, u8::MAX);
         }
         Ok(())
     }

@@ -9,7 +9,9 @@ use bytes::Bytes;
 
 use super::{Image, whole_blocks_in};
 use crate::error::Corruption;
-use crate::storage::{Directory, Operation, block_on, file_clock, is_media_error, read_each_block, set_aside_if_bad};
+use crate::storage::{
+    Directory, Operation, block_on, file_clock, is_media_error, read_each_block, set_aside_if_bad,
+};
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, overlap, within};
 use crate::write_op::{WriteOp, net_effect};
 

@@ -59,7 +59,10 @@ impl Image {
             }
         }
         let offset = sector.start;
-        tracing::error!(offset, "the drive can neither read nor write a sector, which is marked as lost");
+        tracing::error!(
+            offset,
+            "the drive can neither read nor write a sector, which is marked as lost"
+        );
         Ok(Bytes::copy_from_slice(&list.marks().at(offset)))
     }
 

@@ -55,7 +55,11 @@ impl MovingBlock {
     }
 
     /// Returns the result of `search` for data in `bytes`, and the part of those that it may have taken for a hole.
-    pub(super) fn search<T>(&self, bytes: &ByteRange, search: impl Fn() -> T) -> (T, Option<ByteRange>) {
+    pub(super) fn search<T>(
+        &self,
+        bytes: &ByteRange,
+        search: impl Fn() -> T,
+    ) -> (T, Option<ByteRange>) {
         loop {
             let (version, block) = self.get();
             let found = search();

@@ -72,7 +72,8 @@ pub(super) fn apply_committed(
         // The bad sector may be unreadable too, so only those are read that no write replaces.
         for sector in pieces(block.clone(), SECTOR_BYTES) {
             if !writes.iter().any(|it| it.bytes().contains(&sector.start)) {
-                data[within(&sector, block.start)].copy_from_slice(&image.read_or_mark(sector.clone())?);
+                data[within(&sector, block.start)]
+                    .copy_from_slice(&image.read_or_mark(sector.clone())?);
             }
         }
         (writes.iter()).for_each(|write| write.overlay(&mut data, block.start));

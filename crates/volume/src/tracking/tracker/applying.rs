@@ -154,8 +154,8 @@ impl Tracker {
             return None;
         }
         self.is_moving_blocks.store(true, SeqCst);
-        let moved = apply_committed(directory, &self.image, salt, writes)
-            .and_then(|()| directory.sync());
+        let moved =
+            apply_committed(directory, &self.image, salt, writes).and_then(|()| directory.sync());
         self.is_moving_blocks.store(moved.is_err(), SeqCst);
         Some(moved)
     }
