@@ -4,8 +4,6 @@
 //! A connection's group stands for the devices of its copy's drive and of its image, so that one which
 //! hangs blocks no thread of the disks that do not depend on it.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
-
 use tidewater_nbd::HELPERS_MAX;
 use tidewater_ownership::DiskRecord;
 use tidewater_transport::ThreadPool;
@@ -39,19 +37,6 @@ pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 16, 1);
 /// Receives and writes for the lanes of fast streams.
 pub(crate) static RECEIVE_LANE: ThreadPool = ThreadPool::new("receive-lane", 16, 1);
 
-/// Returns the group of threads for a copy on the device `drive`, whose image is on the device `image`.
-pub(crate) fn group_of(drive: u64, image: u64) -> u64 {
-    if image == drive {
-        drive
-    } else {
-        hash((drive, image))
-    }
-}
-
-fn hash(key: impl Hash) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(key)
-}
-
 /// Returns the group of threads for a guest that follows the disk of `record`. A guest that has migrated
 /// ahead of its disk gets that of the move's destination, if that copy exists already.
 pub(crate) fn group_of_guest(host: &Host, record: &DiskRecord) -> u64 {
@@ -60,14 +45,8 @@ pub(crate) fn group_of_guest(host: &Host, record: &DiskRecord) -> u64 {
     let mut copies = [&record.owner].into_iter().chain(destination);
     let copy = copies.find(|copy| copy.host == *context.name());
     let id = copy.unwrap_or(&record.owner).copy;
-    if let Some(disk) = host.disk(record.id) {
-        // The device of an image that is in place is not known until it has been opened, so its directory stands in.
-        let unopened = disk.unopened.lock().clone();
-        if let Some(found) = (unopened.iter()).find(|it| it.copy == id && it.is_in_place()) {
-            return hash(found.image.parent());
-        } else if let Some(copy) = disk.copy(id) {
-            return copy.thread_group;
-        }
+    if let Some(copy) = host.disk(record.id).and_then(|disk| disk.copy(id)) {
+        return copy.thread_group;
     }
     let drive = context.drives.locate(id);
     drive.ok().flatten().map_or(NO_DRIVE, |drive| drive.device)

@@ -153,7 +153,20 @@ pub enum VolumeError {
         /// The free space on the file system.
         free_bytes: u64,
     },
-    /// A copy that is in place has too little room for an image of its own.
+    /// A copy is still in the file that an earlier version imported in place.
+    #[error("it is still in {}, and is not served until that file has been copied to the agent's drive: {cause}. \
+             The agent tries again. Leave the file alone, and remove the cause. Otherwise promote the disk's standby, \
+             or import a copy of the file as a new disk", file.display())]
+    NoOwnImage {
+        /// The imported file.
+        file: PathBuf,
+        /// Why it has not been copied.
+        cause: io::Error,
+    },
+    /// A program that ignores locks has written to an imported file.
+    #[error("another program wrote to the file while it was being copied")]
+    WrittenWhileCopied,
+    /// A drive has too little room for a copy's new image.
     #[error("its drive has {} MiB free, and needs {} MiB", free_bytes >> 20, needed_bytes.div_ceil(1 << 20))]
     NoRoomForImage {
         /// The space for the image, plus the space that must stay free.
@@ -216,7 +229,7 @@ impl VolumeError {
             | Self::OpenInQemu
             | Self::ImageOfAnotherDisk => io::ErrorKind::ResourceBusy,
             Self::NoHeadroom { .. } | Self::NoRoomForImage { .. } => io::ErrorKind::StorageFull,
-            Self::CannotLock { cause, .. } => cause.kind(),
+            Self::CannotLock { cause, .. } | Self::NoOwnImage { cause, .. } => cause.kind(),
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
             | Self::LogDamaged
@@ -224,6 +237,7 @@ impl VolumeError {
             | Self::DriveFailedFlush
             | Self::Failed { .. }
             | Self::GrewDuringMigration
+            | Self::WrittenWhileCopied
             | Self::NotReplica
             | Self::TrackingStopped
             | Self::ChangeIndexBroken

@@ -24,15 +24,6 @@ pub fn point(name: &str) {
     }
 }
 
-/// Whether a test keeps the work called `name` from beginning. It never does in a release build.
-///
-/// `TIDEWATER_HOLD_AT` names that work. A file called `name.end` in `TIDEWATER_STALL_DIR` ends the hold for good.
-pub fn is_held(name: &str) -> bool {
-    cfg!(any(debug_assertions, feature = "crash-points"))
-        && std::env::var_os("TIDEWATER_HOLD_AT").is_some_and(|held| held == name)
-        && !stall_file(&format!("{name}.end")).is_some_and(|path| path.exists())
-}
-
 fn crash_if_armed(name: &str) {
     static ARMED: LazyLock<String> =
         LazyLock::new(|| std::env::var("TIDEWATER_CRASH_AT").unwrap_or_default());

@@ -245,18 +245,33 @@ impl DoubtFile {
         Ok(())
     }
 
+    /// Keeps the closed copy's next image from being taken for one that was put back, should [`DoubtFile::carry_over`] not
+    /// follow. The copy is then in doubt, as after a reboot. The caller syncs the directory.
+    pub(crate) fn forget_image(&self) -> io::Result<()> {
+        let (directory, name) = (&*self.directory, Path::new(DOUBT_FILE));
+        match self.evidence {
+            FileEvidence::Replaced => Slot::create(directory, name, &Contents::default()).map(drop),
+            _ => directory.remove(name),
+        }
+    }
+
     /// Stores that the closed copy's files, which are now in `directory` with `identity`, are as current as before.
     pub(crate) fn carry_over(
         &self,
         directory: &dyn Directory,
         identity: &Identity,
     ) -> io::Result<()> {
-        let Some(ends_at) = *self.ends_at.lock() else {
-            return Ok(());
-        };
-        let contents = Contents {
-            fingerprint: Fingerprint::take(directory, identity),
-            ends_at,
+        let fingerprint = Fingerprint::take(directory, identity);
+        let contents = match *self.ends_at.lock() {
+            Some(ends_at) => Contents {
+                fingerprint,
+                ends_at,
+            },
+            None if self.evidence == FileEvidence::Replaced => return Ok(()),
+            None => Contents {
+                fingerprint: fingerprint.remounted(),
+                ..Contents::default()
+            },
         };
         Slot::create(directory, Path::new(DOUBT_FILE), &contents).map(drop)
     }

@@ -86,6 +86,14 @@ impl Fingerprint {
         }
     }
 
+    /// The fingerprint of the same files in a mount that is gone.
+    pub(crate) fn remounted(self) -> Self {
+        Self {
+            mount: None,
+            ..self
+        }
+    }
+
     /// Whether the identity file is the same `now`, whatever has happened to the image.
     pub(crate) fn has_same_identity(&self, now: &Self) -> bool {
         let identity = |files: Files| (files.identity_inode, files.identity_changed);

@@ -18,7 +18,6 @@ use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidewater_device::{Buffer, Extent, SECTOR_BYTES};
-use tidewater_ownership::Validity;
 
 pub(crate) use self::bad_sectors::TRIAL_FILE;
 use self::failed_reads::FailedReads;
@@ -89,8 +88,6 @@ pub struct Image {
     thickness: thick::Thickness,
     /// Present if the image can be rolled back without the state file.
     sync_counter: Option<Box<SyncCounter>>,
-    /// Whether the image lies outside the copy's directory.
-    is_in_place: bool,
     /// The blocks that have been written, while the image is being migrated. The lock is never held over I/O.
     changes: Mutex<Option<BlockBitmap>>,
     /// Whether `changes` may be present, so that no other write takes its lock.
@@ -118,7 +115,6 @@ impl Image {
             allocation: Allocation::default(),
             thickness: thick::Thickness::default(),
             sync_counter: None,
-            is_in_place: false,
             changes: Mutex::default(),
             is_migrating: false.into(),
             is_drive_slow: false.into(),
@@ -167,20 +163,6 @@ impl Image {
         }
     }
 
-    /// Says whether the image lies outside the copy's directory.
-    pub(crate) fn with_place(self, is_in_place: bool) -> Self {
-        Self {
-            is_in_place,
-            ..self
-        }
-    }
-
-    /// Whether the image is in place and its copy is stale, so that its operator may have reused it.
-    pub(crate) fn is_given_back(&self) -> bool {
-        let is_stale = |state: &Arc<StateFile>| state.get().epochs.validity == Validity::Stale;
-        self.is_in_place && self.state.as_ref().is_some_and(is_stale)
-    }
-
     /// Marks the blocks of later writes in `next`, and returns those that have been marked so far.
     pub(crate) fn swap_changes(&self, next: Option<BlockBitmap>) -> Option<BlockBitmap> {
         let mut changes = self.changes.lock();
@@ -206,11 +188,6 @@ impl Image {
         let result = self.erase(blocks.clone());
         self.note_change(blocks);
         result.map(|()| self.tell_witness(began))
-    }
-
-    /// Whether the image or the copy's other files can be put back from a backup or a snapshot alone.
-    pub(crate) fn can_part_from_logs(&self) -> bool {
-        self.is_in_place || self.has_sync_counter()
     }
 
     /// Shows an owner's writes to `preserver` before they are made. To set one, no write may be under way.
@@ -802,11 +779,6 @@ impl Image {
     /// Whether the image can be rolled back without the state file.
     pub fn has_sync_counter(&self) -> bool {
         self.sync_counter.is_some()
-    }
-
-    /// Whether the image needs a sync counter, and its file system has refused that.
-    pub(crate) fn has_refused_sync_counter(&self) -> bool {
-        (self.sync_counter.as_deref()).is_some_and(SyncCounter::was_refused)
     }
 
     /// Refuses every later change of the sync counter.

@@ -27,7 +27,7 @@ pub const STATE_FILE: &str = "state";
 /// no sync and stays until the file system is unmounted, which [`Cache::Held`] detects by itself.
 const LOSS_MARKER_FILE: &str = "lost-writes";
 
-/// Says which copy of which disk a directory holds. Only a [`crate::Migration`] changes it. Its file is
+/// Says which copy of which disk a directory holds. Only [`crate::Volume::open_imported`] changes it. Its file is
 /// written last when a copy is created, so a directory without that file holds no copy yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -243,7 +243,9 @@ impl StateFile {
         let name = Path::new(STATE_FILE);
         let (mut slot, mut stored) =
             Slot::<StampedState>::open(directory, name)?.ok_or(Corruption::StateMissing)?;
-        stored.stamp = ImageStamp::Absent;
+        if matches!(stored.stamp, ImageStamp::Seen(_)) {
+            stored.stamp = ImageStamp::Absent;
+        }
         stored.state.sync_counter = 0;
         slot.store_anywhere(directory, name, &stored)
     }

@@ -1,4 +1,4 @@
-//! Binds an image that is in place, or on a file system of its own, to the copy's state file.
+//! Binds an image that is on a file system of its own, or still in place, to the copy's state file.
 //!
 //! Such an image can be reverted to a snapshot while the state file, which holds the copy's
 //! position, stays current. So the image carries a *sync counter* in an extended attribute, and the

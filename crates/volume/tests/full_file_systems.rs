@@ -400,8 +400,7 @@ fn a_thick_image_on_a_full_xfs_keeps_the_very_blocks_that_are_trimmed() {
 fn the_draft_of_a_thick_image_keeps_its_blocks_while_its_drive_fills() {
     if let Some((from, to)) = Drive::new("mkfs.ext4", 128).zip(Drive::new("mkfs.ext4", 256)) {
         let volume = thick_owner(&from, false);
-        let mut migration =
-            Migration::begin_in(&volume, &to.directory(), &Arc::default(), 0).unwrap();
+        let mut migration = Migration::begin(&volume, &to.directory(), &Arc::default(), 0).unwrap();
         to.fill();
         while !migration.step().unwrap() {}
         assert_eq!(migration.allocated_bytes(), 8 * MIB);

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Validity};
 use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{
-    Checkpoint, Identity, Migration, PackedBlocks, RecoveryPoint, ResumeState, Volume, WriteOp,
+    Checkpoint, Identity, PackedBlocks, RecoveryPoint, ResumeState, Volume, WriteOp,
 };
 
 const BACKUP: CopyId = CopyId(2);
@@ -51,7 +51,7 @@ impl Files {
 
     fn open(&self) -> Arc<Volume> {
         let directory = Arc::new(LocalDirectory(self.directory.clone()));
-        Arc::new(Volume::open(directory).unwrap().unwrap())
+        Arc::new(open(directory).unwrap())
     }
 
     /// Writes to the image as another program would, and leaves it with the time `modified`.
@@ -65,6 +65,11 @@ impl Files {
     fn first_byte(&self) -> u8 {
         fs::read(&self.image).unwrap()[0]
     }
+}
+
+fn open(directory: Arc<LocalDirectory>) -> std::io::Result<Volume> {
+    let name = common::identity().image;
+    Volume::open_imported(directory, &name, &Arc::default(), 0).map(Option::unwrap)
 }
 
 fn win(volume: &Volume, validity: Validity) {
@@ -337,7 +342,7 @@ fn a_failed_attempt_to_open_a_copy_hides_no_edit_of_its_imported_file() {
 
     let aside = files.image.with_extension("aside");
     fs::rename(&files.image, &aside).unwrap();
-    Volume::open(Arc::new(LocalDirectory(files.directory.clone()))).unwrap_err();
+    open(Arc::new(LocalDirectory(files.directory.clone()))).unwrap_err();
     fs::rename(&aside, &files.image).unwrap();
     let volume = files.open();
     assert_eq!(volume.epochs().validity, Validity::Live);
@@ -364,61 +369,65 @@ fn a_replica_whose_image_was_cut_short_cannot_ask_for_the_disk() {
 fn only_the_imported_file_of_a_stale_copy_has_been_given_back() {
     for is_imported in [true, false] {
         let (files, volume) = Files::create(is_imported);
-        assert!(!volume.is_image_given_back());
+        assert_eq!(volume.given_back_file(), None);
         win(&volume, Validity::Stale);
-        assert_eq!(volume.is_image_given_back(), is_imported);
+        let expected = is_imported.then_some(&*files.image);
+        assert_eq!(volume.given_back_file(), expected);
         drop(volume);
-        assert_eq!(files.open().is_image_given_back(), is_imported);
+        assert_eq!(files.open().given_back_file(), expected);
+    }
+}
+
+/// The disk may have left while the agent was down, and the operator may have reused the file before it was copied.
+#[test]
+fn the_copy_of_an_imported_file_is_trusted_only_once_it_has_won_an_epoch() {
+    for has_won in [false, true] {
+        let (files, volume) = Files::create(true);
+        drop(volume);
+        let volume = files.open();
+        let won = Epoch(1 + u64::from(has_won));
+        for validity in [Validity::Live, Validity::Stale] {
+            let epochs = DurableEpochs {
+                won,
+                asked: won,
+                validity,
+                ..volume.epochs()
+            };
+            volume.persist_epochs(epochs).unwrap();
+        }
+        let expected = (!has_won).then_some(&*files.image);
+        assert_eq!(volume.given_back_file(), expected);
+        drop(volume);
+        assert_eq!(files.open().given_back_file(), expected);
     }
 }
 
 #[test]
-fn a_snapshot_is_given_up_once_its_imported_file_has_been_given_back() {
-    let (_files, volume) = Files::create(true);
-    write_and_flush(&volume, 1);
-    volume.gate().open();
-    let snapshot = volume.open_snapshot_if_serving(u64::MAX).unwrap().unwrap();
-    assert_eq!(snapshot.read(0..512).unwrap(), [1; 512]);
-
-    win(&volume, Validity::Stale);
-    assert!(snapshot.read(0..512).is_err());
-    assert!(snapshot.failure().is_some());
-}
-
-#[test]
-fn the_failed_migration_of_a_deleted_file_can_be_repeated() {
+fn an_imported_file_is_never_opened_for_use() {
     let (files, volume) = Files::create(true);
-    let name = common::identity().image;
-    let begin = || Migration::begin(&volume, &name, &Arc::default(), 0).unwrap();
     write_and_flush(&volume, 1);
-    fs::remove_file(&files.image).unwrap();
-    let migration = begin();
-    fs::create_dir(files.directory.join(&name)).unwrap();
-    volume.close().unwrap();
-    migration.finish(&name).unwrap_err();
-    assert!(Migration::must_be_repeated(&volume));
+    drop(volume);
+    let directory = || Arc::new(LocalDirectory(files.directory.clone()));
+    Volume::open(directory()).unwrap_err();
+    let name = common::identity().image;
+    let refusal = Volume::open_imported(directory(), &name, &Arc::default(), 1 << 60).unwrap_err();
+    assert_eq!(refusal.kind(), std::io::ErrorKind::StorageFull);
+    assert!(refusal.to_string().contains("db.raw"), "{refusal}");
 
-    fs::remove_dir(files.directory.join(&name)).unwrap();
-    begin().finish(&name).unwrap();
-
-    assert!(!Migration::must_be_repeated(&volume));
-    assert_eq!(files.open().image().read(0..512).unwrap(), [1; 512]);
+    let volume = files.open();
+    assert!(!volume.identity().is_in_place());
+    assert_eq!(volume.image().read(0..512).unwrap(), [1; 512]);
 }
 
 #[test]
 fn a_migration_keeps_the_backlog_and_leaves_the_file_as_it_was() {
     let (files, volume) = Files::create(true);
-    let name = common::identity().image;
-    write_and_flush(&volume, 1);
-    let mut migration = Migration::begin(&volume, &name, &Arc::default(), 0).unwrap();
-    while !migration.step().unwrap() {}
     write_and_flush(&volume, 2);
     volume.close().unwrap();
-    migration.finish(&name).unwrap();
     drop(volume);
 
     let volume = files.open();
-    assert!(has_backlog(&volume) && !volume.lost_writes());
+    assert!(has_backlog(&volume) && !volume.lost_writes() && !volume.is_in_doubt());
     assert_eq!(volume.image().read(0..512).unwrap(), [2; 512]);
     write_and_flush(&volume, 3);
     volume.close().unwrap();
@@ -476,7 +485,7 @@ fn a_standby_in_an_imported_file_keeps_its_point_after_a_kill_and_is_compared() 
         }
         drop(volume);
 
-        let volume = Volume::open(directory).unwrap().unwrap();
+        let volume = open(directory).unwrap();
         assert_eq!(volume.replica().point(), Some(point));
         assert_eq!(volume.replica().checkpoint() != Some(checkpoint), is_killed);
     }

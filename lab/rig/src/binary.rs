@@ -18,18 +18,12 @@ pub fn built_binary() -> Result<PathBuf> {
 /// the last release from the repository's history, and returns the path of the result.
 pub fn previous_binary() -> Result<PathBuf> {
     static BUILT: Mutex<Option<PathBuf>> = Mutex::new(None);
-    given_or_built("TIDEWATER_PREVIOUS_BINARY", &BUILT, || build_previous(None))
+    given_or_built("TIDEWATER_PREVIOUS_BINARY", &BUILT, build_previous)
 }
 
-/// Returns the path of a build of `commit`. Name that commit in `scripts/test` too, so that no test
-/// spends its own time on the build.
-pub fn binary_of(commit: &str) -> Result<PathBuf> {
-    build_previous(Some(commit))
-}
-
-fn build_previous(commit: Option<&str>) -> Result<PathBuf> {
+fn build_previous() -> Result<PathBuf> {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-previous");
-    Ok(building(script).args(commit).run()?.trim().into())
+    Ok(building(script).run()?.trim().into())
 }
 
 fn given_or_built(

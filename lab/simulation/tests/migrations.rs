@@ -1,4 +1,4 @@
-//! An image that is in place becomes the copy's own while a guest writes, with a fault at any operation.
+//! An image that is in place becomes the copy's own as the copy is opened, with a fault at any operation.
 
 use std::io;
 use std::path::Path;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Validity};
 use tidewater_simulation::{Disk, Fault, new_identity, seeds};
 use tidewater_volume::storage::Directory;
-use tidewater_volume::{Identity, Migration, Volume, WriteOp};
+use tidewater_volume::{Identity, Volume, WriteOp};
 
 const BLOCKS: usize = 24;
 const FILE: &str = "/images/db.raw";
@@ -79,61 +79,85 @@ fn create_in_place() -> (Disk, Arc<Volume>) {
     (disk, Arc::new(volume))
 }
 
-fn open(disk: &Disk) -> Arc<Volume> {
-    Arc::new(Volume::open(Arc::new(disk.clone())).unwrap().unwrap())
+fn open(disk: &Disk) -> io::Result<Arc<Volume>> {
+    let name = new_identity(CopyId(1)).image;
+    let volume = Volume::open_imported(Arc::new(disk.clone()), &name, &Arc::default(), 0)?;
+    Ok(Arc::new(volume.unwrap()))
 }
 
-fn migrate(volume: &Arc<Volume>, guest: &mut Guest) -> io::Result<()> {
-    let name = new_identity(CopyId(1)).image;
-    let mut migration = Migration::begin(volume, &name, &Arc::default(), 0)?;
-    for _ in 0..fastrand::u8(..16) {
-        match fastrand::u8(..8) {
-            0 => volume.flush().map(|()| guest.note_flush())?,
-            1..4 => migration.step().map(drop)?,
-            _ => guest.write(volume)?,
-        }
-    }
-    volume.close().map(|()| guest.note_flush())?;
-    migration.finish(&name).map(drop)
+/// Crashes, and returns whether that was a power cut.
+fn crash(disk: &Disk) -> bool {
+    let fault = fastrand::choice([Fault::Kill, Fault::PowerCut]).unwrap();
+    disk.crash(fault);
+    disk.restart();
+    disk.heal();
+    fault == Fault::PowerCut
 }
 
 #[test]
 fn no_fault_at_any_operation_of_a_migration_loses_a_flushed_write() {
     seeds(0..2000, || {
-        let (disk, mut volume) = create_in_place();
+        let (disk, volume) = create_in_place();
         let mut guest = Guest(std::array::from_fn(|_| vec![0]));
         if fastrand::bool() {
             volume.track(|_| Ok(())).unwrap();
         }
-        (0..12).for_each(|_| guest.write(&volume).unwrap());
-        while volume.identity().is_in_place() {
+        for _ in 0..fastrand::u8(12..28) {
+            match fastrand::u8(..8) {
+                0 => volume.flush().map(|()| guest.note_flush()),
+                _ => guest.write(&volume),
+            }
+            .unwrap();
+        }
+        let position = volume.vouched_position();
+        let has_lost_power = crash(&disk);
+        for _ in 0..fastrand::u8(..4) {
             let faults = [Fault::Kill, Fault::PowerCut, Fault::Error, Fault::Full];
             disk.arm(fastrand::choice(faults).unwrap(), fastrand::u32(..400));
-            let is_migrated = migrate(&volume, &mut guest).is_ok();
-            disk.crash(fastrand::choice([Fault::Kill, Fault::PowerCut]).unwrap());
-            disk.restart();
-            disk.heal();
-            volume = open(&disk);
-            assert!(!is_migrated || !volume.identity().is_in_place());
-            guest.check(&volume);
+            let opened = open(&disk);
+            assert!(!opened.iter().any(|it| it.identity().is_in_place()));
+            crash(&disk);
         }
+        let volume = open(&disk).unwrap();
+        assert!(!volume.identity().is_in_place());
+        assert!(volume.vouched_position() >= position, "it is still trusted");
+        assert!(!has_lost_power || (volume.is_in_doubt() && volume.lost_writes()));
+        guest.check(&volume);
         let file = disk.open(Path::new(FILE)).unwrap();
         assert!(file.is_some(), "the operator's file stays");
     });
 }
 
+#[test]
+fn a_migration_after_a_kill_loses_no_acknowledged_write_and_admits_no_loss() {
+    seeds(0..200, || {
+        let (disk, volume) = create_in_place();
+        let mut guest = Guest(std::array::from_fn(|_| vec![0]));
+        if fastrand::bool() {
+            volume.track(|_| Ok(())).unwrap();
+        }
+        (0..12).for_each(|_| guest.write(&volume).unwrap());
+        disk.crash(Fault::Kill);
+        disk.restart();
+        let volume = open(&disk).unwrap();
+        assert!(!volume.lost_writes());
+        guest.note_flush();
+        guest.check(&volume);
+    });
+}
+
 /// Such a kernel cannot tell a crash from a power cut, so the first start must admit a loss.
 #[test]
-fn a_migration_on_an_old_kernel_does_not_report_an_earlier_loss_again() {
+fn a_migration_on_an_old_kernel_reports_a_loss_once() {
     let (disk, volume) = create_in_place();
     disk.hide_cache_identity();
     win_next_epoch(&volume);
     disk.crash(Fault::Kill);
     disk.restart();
-    let volume = open(&disk);
+    let volume = open(&disk).unwrap();
     assert!(volume.lost_writes());
     win_next_epoch(&volume);
 
-    migrate(&volume, &mut Guest(std::array::from_fn(|_| vec![0]))).unwrap();
-    assert!(!open(&disk).lost_writes());
+    volume.close().unwrap();
+    assert!(!open(&disk).unwrap().lost_writes());
 }

@@ -426,13 +426,15 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         let named = record.as_ref().map(|record| (record.id, &record.name));
         let (id, name) = named.or(found.map(|found| (found.disk, &found.name)))?;
         let error = errors.get(&copy);
+        let in_place = found.filter(|it| it.is_in_place());
         Some(CopyReport {
             disk: id,
             name: name.clone(),
             copy,
             size_bytes: record.as_ref().map_or(0, |record| record.size_bytes),
-            imported_path: None,
-            in_place_problem: None,
+            imported_path: in_place.map(|it| it.image.clone()),
+            in_place_problem: (in_place.filter(|_| error.is_none()))
+                .map(|_| "the file is being copied now".to_owned()),
             awaits_handover: false,
             standby_lacks_attachments: false,
             drive: None,

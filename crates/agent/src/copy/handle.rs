@@ -56,7 +56,7 @@ pub(crate) struct LocalCopy {
     pub drive: Arc<Drive>,
     /// The group of threads for the copy's connections.
     pub thread_group: u64,
-    /// The limit on copying for the device that holds the image. An image that is in place need not be on `drive`.
+    /// The limit on copying for the device that holds the image.
     pub(super) drive_share: Arc<DriveShare>,
     pub(super) drive_guest: DriveGuest,
     pub(super) limiter: Limiter,

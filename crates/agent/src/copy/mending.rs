@@ -185,7 +185,7 @@ pub(crate) fn lend_blocks(volume: &Volume, blocks: &[u64]) -> Vec<Vec<u8>> {
         };
     let size_bytes = (snapshot.as_ref()).map_or(volume.size_bytes(), |it| it.size_bytes());
     let read = |&block: &u64| {
-        (block < block_count(size_bytes) && !volume.is_image_given_back()).then_some(())?;
+        (block < block_count(size_bytes) && volume.given_back_file().is_none()).then_some(())?;
         let bytes = BlockRange::single(block).to_bytes(size_bytes);
         match &snapshot {
             Some(snapshot) => snapshot.read_with_marks(bytes).ok(),

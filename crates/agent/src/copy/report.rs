@@ -76,8 +76,7 @@ impl LocalCopy {
             copy: identity.copy,
             size_bytes: volume.size_bytes(),
             imported_path: identity.is_in_place().then(|| identity.image.clone()),
-            in_place_problem: (self.migrating.in_place_problem.lock().clone())
-                .filter(|_| epochs.validity == Validity::Live),
+            in_place_problem: None,
             drive: self.drive.id(),
             provisioning: notes.provisioning,
             state,

@@ -104,6 +104,8 @@ pub(crate) struct Drive {
     pub start_permits: Semaphore,
     /// Held by the one copy that is being migrated from here, so that it can count on the free space.
     pub migrating: tokio::sync::Mutex<()>,
+    /// The data in the imported files that are being copied to this drive.
+    pub imported_bytes: std::sync::atomic::AtomicU64,
     /// Held by the one copy that is reading its image to compute its checksums.
     pub proving: tokio::sync::Mutex<()>,
     /// See [`tidewater_api::drives::SpaceReport::arriving`].
@@ -261,6 +263,7 @@ impl Candidate {
             trial: super::trial::Trial::default(),
             start_permits: Semaphore::new(STARTS_AT_ONCE),
             migrating: tokio::sync::Mutex::default(),
+            imported_bytes: 0.into(),
             proving: tokio::sync::Mutex::default(),
             arriving: Mutex::default(),
             making: Arc::default(),

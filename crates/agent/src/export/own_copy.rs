@@ -64,7 +64,7 @@ impl BlockDevice for OwnCopy {
     async fn execute(&self, mut request: Request) -> Result<Reply, Error> {
         let mut copy = Arc::clone(&self.copy.lock());
         loop {
-            let may_be_reopened = copy.volume.identity().is_in_place() || copy.drive.id().is_some();
+            let may_be_reopened = copy.drive.id().is_some();
             let again = (self.outlasts_migration && may_be_reopened).then(|| request.clone());
             let reply = self.execute_on(&copy, request).await;
             let next = (copy.migrating.reopened.get()).filter(|_| reply == Err(Error::NotOwner));

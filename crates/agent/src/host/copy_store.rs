@@ -114,7 +114,11 @@ impl CopyStore {
     /// Opens a copy. Returns `None` if it does not exist, or its creation never finished.
     pub(crate) fn open(&self, copy: CopyId) -> io::Result<Option<Volume>> {
         tidewater_volume::crash::point("copy-before-open");
-        let volume = Volume::open(self.drive.with_reserve(self.path(copy)))?;
+        let directory = self.drive.with_reserve(self.path(copy));
+        let volume = match Volume::identify(&*directory) {
+            Ok(Some(it)) if it.is_in_place() => self.open_imported(directory, &it.image)?,
+            _ => Volume::open(directory)?,
+        };
         if volume.is_none() {
             self.check_drive()?;
         }
@@ -367,9 +371,9 @@ impl CopyStore {
         held: Option<Arc<SnapshotReader>>,
         context: &Context,
     ) -> Result<Volume, StoreError> {
-        let expect_ours = || match source.is_image_given_back() {
-            true => Err(StoreError::SourceGivenBack(source.identity().image.clone())),
-            false => Ok(()),
+        let expect_ours = || match source.given_back_file() {
+            Some(file) => Err(StoreError::SourceGivenBack(file.to_owned())),
+            None => Ok(()),
         };
         expect_ours()?;
         let snapshot = if held.is_none() && source.epochs().won == Epoch::UNINITIALIZED {

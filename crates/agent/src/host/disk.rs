@@ -1,13 +1,11 @@
 //! Creates, opens and deletes this host's copies of one disk, to match the disk's record.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
@@ -26,8 +24,8 @@ use crate::copy::{self, LocalCopy};
 use crate::drives::Drive;
 use crate::host::copy_store::{CopyStore, StoreError};
 
-/// An image that is in place keeps one of its drive's permits to start for no longer than this. It may be on
-/// another volume, and that must not hold up the drive's other copies if it hangs. It is a judgement.
+/// An image that is in place keeps one of its drive's permits to start for no longer than this. Copying it
+/// may take hours, and that must not hold up the drive's other copies. It is a judgement.
 const IMPORT_PERMIT_TIME: Duration = Duration::from_secs(1);
 /// The pause before another try at a copy that could not be opened or made. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -276,7 +274,7 @@ impl Disk {
                 }
             };
             match opened {
-                Ok(Some(stored)) => self.adopt(stored).await,
+                Ok(Some(stored)) => self.adopt(stored),
                 Ok(None) => self.forget_found(id),
                 Err(error) => {
                     if !self.missing.lock().contains_key(&id) {
@@ -360,7 +358,7 @@ impl Disk {
                 continue;
             }
             match self.provide(record, id, role, find).await {
-                Ok(stored) => self.adopt(stored).await,
+                Ok(stored) => self.adopt(stored),
                 Err(error) => {
                     let is_new = !self.missing.lock().contains_key(&id);
                     if is_new && role == Role::Retired {
@@ -616,13 +614,8 @@ impl Disk {
     }
 
     /// Starts the task of a copy that has just been opened or made.
-    pub(super) async fn adopt(&self, Stored { volume, drive }: Stored) {
-        let device = match &volume.identity().image {
-            imported if imported.is_absolute() => device_of(imported).await,
-            _ => None,
-        };
-        let device = device.unwrap_or(drive.device);
-        let copy = copy::start(&self.context, &self.record_cache, volume, drive, device);
+    pub(super) fn adopt(&self, Stored { volume, drive }: Stored) {
+        let copy = copy::start(&self.context, &self.record_cache, volume, drive);
         self.missing.lock().remove(&copy.id());
         self.forget_found(copy.id());
         self.called.lock().take_if(|called| *called == copy.id());
@@ -649,10 +642,4 @@ impl Disk {
             .inspect_err(|error| tracing::warn!(copy = %id, %error, "closed uncleanly"))
             .is_ok()
     }
-}
-
-/// Returns the number of the device that holds the file at `path`.
-async fn device_of(path: &Path) -> Option<u64> {
-    let path = path.to_owned();
-    unblock(move || fs::metadata(path).ok().map(|file| file.dev())).await
 }

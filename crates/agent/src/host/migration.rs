@@ -1,17 +1,13 @@
-//! Runs the [`Migration`] of each copy that an earlier version left in its operator's file, and of each that
-//! the orders send to another drive.
+//! Runs the [`Migration`] of each copy that the orders send to another drive.
 //!
 //! A migration ends by opening the copy anew, much as a restart of the agent would. So it waits for a
 //! moment at which that costs no more than a short pause of the guest.
 
 use std::convert::Infallible;
 use std::io;
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use tidewater_api::agent::IMAGE_FILE;
 use tidewater_ownership::{DriveId, Role, Validity};
 use tidewater_volume::storage::is_out_of_space;
 use tidewater_volume::{Migration, unblock};
@@ -26,40 +22,26 @@ use crate::copy::{self, LocalCopy};
 /// The least pause between two tries, and between two looks at what a migration waits for. The constants
 /// here are judgements.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// After a try that has failed, the drive is left alone for this many times as long as the try took.
-const REST_FACTOR: u32 = 10;
 /// How long a relocation that has failed is reported as such, so that the controller tries another host.
 const FAILURE_TIME: Duration = Duration::from_secs(30);
 /// The guest waits for the last round, which takes about as long as the one before. That may take this long
 /// for each round so far, so that a busy guest gets a longer pause instead of none.
 const ROUND_TIME_STEP: Duration = Duration::from_millis(50);
 const ROUNDS_MAX: u32 = 40;
-/// No operator has asked for an own image, so it leaves this fraction of its drive free for the thin disks
-/// there. It is the level of `host_space_low`.
-const SPARE_DIVISOR: u64 = 10;
 /// How often a relocation that waits for its destination asks whether that is still in use.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a copy shows of its migration.
 #[derive(Debug, Default)]
 pub(crate) struct Migrating {
-    /// Why the last try to give it an image of its own failed.
-    pub in_place_problem: Mutex<Option<String>>,
     /// The same copy, once a migration has opened it anew with every write.
     pub reopened: OnceLock<Arc<LocalCopy>>,
-}
-
-/// Where a migration puts the new image.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Goal {
-    OwnImage,
-    Drive(DriveId),
 }
 
 /// The drive that gets the new image. All of a migration's work on it passes through [`Destination::run`].
 struct Destination {
     store: CopyStore,
-    goal: Goal,
+    goal: DriveId,
     /// The work that has been started, including any that was given up and has yet to return.
     work: JoinSet<()>,
 }
@@ -72,7 +54,7 @@ impl Destination {
         work: impl FnOnce(&CopyStore) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (store, (sender, mut result)) = (self.store.clone(), tokio::sync::oneshot::channel());
-        let _making = (self.goal != Goal::OwnImage).then(|| Arc::clone(&store.drive.making));
+        let _making = Arc::clone(&store.drive.making);
         self.start(move || drop(sender.send(work(&store))));
         loop {
             if let Ok(result) = tokio::time::timeout(WATCH_INTERVAL, &mut result).await {
@@ -95,7 +77,7 @@ impl Destination {
     fn expect_usable(&self) -> io::Result<()> {
         let CopyStore { context, drive } = &self.store;
         let is_usable = (context.drives.usable().iter()).any(|it| Arc::ptr_eq(it, drive));
-        if is_usable || self.goal == Goal::OwnImage {
+        if is_usable {
             return Ok(());
         }
         let path = drive.path.display();
@@ -132,11 +114,9 @@ impl Disk {
         }
     }
 
-    fn goal(&self, copy: &LocalCopy) -> Option<Goal> {
+    fn goal(&self, copy: &LocalCopy) -> Option<DriveId> {
         if copy.volume.epochs().validity != Validity::Live {
             return None;
-        } else if copy.volume.identity().is_in_place() {
-            return Some(Goal::OwnImage);
         }
         let to = *self
             .context
@@ -145,24 +125,18 @@ impl Disk {
             .borrow()
             .relocations
             .get(&copy.id())?;
-        (copy.drive.id() != Some(to)).then_some(Goal::Drive(to))
+        (copy.drive.id() != Some(to)).then_some(to)
     }
 
     /// Makes one try, and the pause that must follow it.
-    async fn try_to_migrate(&self, copy: Arc<LocalCopy>, goal: Goal) {
+    async fn try_to_migrate(&self, copy: Arc<LocalCopy>, goal: DriveId) {
         let turn = copy.drive.migrating.lock().await;
-        let to = match goal {
-            Goal::OwnImage if tidewater_volume::crash::is_held("own-image") => None,
-            Goal::OwnImage => Some(Arc::clone(&copy.drive)),
-            Goal::Drive(id) => {
-                (self.context.drives.usable().into_iter()).find(|it| it.id() == Some(id))
-            }
-        };
+        let to = (self.context.drives.usable().into_iter()).find(|it| it.id() == Some(goal));
         let Some(to) = to.filter(|_| self.may_migrate(&copy, goal)) else {
             drop(turn);
             return sleep(RETRY_INTERVAL).await;
         };
-        let (id, disk, began) = (copy.id(), copy.disk_name(), Instant::now());
+        let (id, disk) = (copy.id(), copy.disk_name());
         let store = CopyStore::new(&self.context, &to);
         let mut destination = Destination {
             store,
@@ -170,37 +144,27 @@ impl Disk {
             work: JoinSet::new(),
         };
         let migrated = self.migrate(&copy, goal, &mut destination).await;
-        let problem = migrated.err().map(|it| it.to_string());
-        let mut rest = RETRY_INTERVAL.max(began.elapsed() * REST_FACTOR);
         let from = Arc::clone(&copy.drive);
-        if goal != Goal::OwnImage {
-            to.arriving.lock().remove(&id);
-            match problem {
-                Some(why) => {
-                    tracing::warn!(%disk, why, "a copy stays on its drive for now");
-                    // Either drive may have failed, and the space of such a drive is not reported.
-                    for drive in [&from, &to] {
-                        drive.arriving.lock().insert(id, Err(why.clone()));
-                    }
-                    rest = FAILURE_TIME;
+        to.arriving.lock().remove(&id);
+        let rest = match migrated {
+            Err(error) => {
+                let why = error.to_string();
+                tracing::warn!(%disk, why, "a copy stays on its drive for now");
+                // Either drive may have failed, and the space of such a drive is not reported.
+                for drive in [&from, &to] {
+                    drive.arriving.lock().insert(id, Err(why.clone()));
                 }
-                None => rest = Duration::ZERO,
+                FAILURE_TIME
             }
-        } else if let Some(current) = self.copy(id) {
-            let known = &mut *current.migrating.in_place_problem.lock();
-            if let (None, Some(why)) = (std::mem::replace(known, problem.clone()), problem) {
-                tracing::warn!(%disk, why, "a copy stays in its imported file for now");
-            }
-        }
+            Ok(()) => Duration::ZERO,
+        };
         drop(turn);
         drop(copy);
         self.context.report_due.notify_one();
         // Work that was given up must not meet the next try. This task outlives a disk that leaves the host.
         let clean_up = tokio::spawn(async move {
             destination.await_work().await;
-            if goal != Goal::OwnImage {
-                unblock(move || relocation::remove_unfinished(&destination.store, id)).await;
-            }
+            unblock(move || relocation::remove_unfinished(&destination.store, id)).await;
             sleep(rest).await;
             for drive in [from, to] {
                 drive.arriving.lock().remove(&id);
@@ -210,7 +174,7 @@ impl Disk {
     }
 
     /// Whether `copy` still has this `goal`, is known to be current, and opening it anew would disturb no move.
-    fn may_migrate(&self, copy: &Arc<LocalCopy>, goal: Goal) -> bool {
+    fn may_migrate(&self, copy: &Arc<LocalCopy>, goal: DriveId) -> bool {
         let is_open = (self.copy(copy.id())).is_some_and(|open| Arc::ptr_eq(&open, copy));
         let is_settled = self.record_cache.record().is_some_and(|record| {
             let is_at_work = match record.role(copy.id()) {
@@ -226,14 +190,12 @@ impl Disk {
     async fn migrate(
         &self,
         copy: &Arc<LocalCopy>,
-        goal: Goal,
+        goal: DriveId,
         to: &mut Destination,
     ) -> io::Result<()> {
         let drive = Arc::clone(&to.store.drive);
         let show_progress = |bytes| {
-            if goal != Goal::OwnImage {
-                drive.arriving.lock().insert(copy.id(), Ok(bytes));
-            }
+            drive.arriving.lock().insert(copy.id(), Ok(bytes));
         };
         show_progress(0);
         self.context.report_due.notify_one();
@@ -255,7 +217,7 @@ impl Disk {
             if !has_ended_round {
                 continue;
             }
-            if rounds == 0 && goal != Goal::OwnImage {
+            if rounds == 0 {
                 let source = Arc::clone(copy);
                 let copied = to.run(move |store| relocation::copy_replaced_blocks(&source, store));
                 if let Err(error) = copied.await {
@@ -271,8 +233,7 @@ impl Disk {
             } else if is_short && self.may_reopen(copy).await {
                 let _busy = self.busy.lock().await;
                 let source = Arc::clone(copy);
-                if goal != Goal::OwnImage && !unblock(move || relocation::has_files(&source)).await
-                {
+                if !unblock(move || relocation::has_files(&source)).await {
                     break Err(io::Error::other(
                         "its files have been deleted, so only a move to another host can save it",
                     ));
@@ -293,7 +254,7 @@ impl Disk {
     async fn begin_migration(
         &self,
         copy: &Arc<LocalCopy>,
-        goal: Goal,
+        goal: DriveId,
         destination: &mut Destination,
     ) -> io::Result<Option<Migration>> {
         let to = Arc::clone(&destination.store.drive);
@@ -303,20 +264,9 @@ impl Disk {
                 .drives
                 .share_of(to.device, &self.context.config);
             let source = Arc::clone(copy);
-            let begin = move |store: &CopyStore| match goal {
-                Goal::OwnImage => {
-                    let spare_bytes = store.drive.space().capacity_bytes / SPARE_DIVISOR;
-                    Migration::begin(
-                        &source.volume,
-                        Path::new(IMAGE_FILE),
-                        &share.queue,
-                        spare_bytes,
-                    )
-                }
-                Goal::Drive(_) => {
-                    let directory = relocation::prepare(&source, store)?;
-                    Migration::begin_in(&source.volume, &directory, &share.queue, 0)
-                }
+            let begin = move |store: &CopyStore| {
+                let directory = relocation::prepare(&source, store)?;
+                Migration::begin(&source.volume, &directory, &share.queue, 0)
             };
             // Deleting a copy must not race with the making of a file in its directory.
             let busy = self.busy.lock().await;
@@ -324,7 +274,7 @@ impl Disk {
                 return Ok(None);
             }
             // The controller has stale copies give way to a relocation that it has ordered.
-            let may_get_room = goal != Goal::OwnImage && to.pressure.has_stale_copies();
+            let may_get_room = to.pressure.has_stale_copies();
             let begun = destination.run(begin).await;
             drop(busy);
             if !(may_get_room
@@ -341,44 +291,6 @@ impl Disk {
         let identity = copy.volume.identity();
         let located = self.context.locate(identity.disk, &identity.name);
         !copy.holds_instant() && located.await.is_ok()
-    }
-
-    /// Repeats the migration of the closed `copy` for as long as the only image of it is a deleted file.
-    async fn save_deleted_file(
-        &self,
-        copy: &LocalCopy,
-        mut finished: io::Result<()>,
-    ) -> io::Result<()> {
-        while let Err(error) = &finished {
-            let role = self.record_cache.record().map(|it| it.role(copy.id()));
-            let volume = Arc::clone(&copy.volume);
-            if self.deleted.is_cancelled()
-                || role == Some(Some(Role::Discarded))
-                || !unblock(move || Migration::must_be_repeated(&volume)).await
-            {
-                break;
-            }
-            let why = format!(
-                "{error}. The file has been deleted, so the disk waits for its new image. Do not stop this agent, \
-                 which has the only copy of that file"
-            );
-            if copy
-                .migrating
-                .in_place_problem
-                .lock()
-                .replace(why.clone())
-                .as_ref()
-                != Some(&why)
-            {
-                tracing::error!(disk = %copy.disk_name(), why, "cannot end a migration");
-            }
-            sleep(RETRY_INTERVAL).await;
-            let share = (self.context.drives).share_of(copy.drive.device, &self.context.config);
-            let (volume, name) = (Arc::clone(&copy.volume), Path::new(IMAGE_FILE));
-            let repeat = move || Migration::begin(&volume, name, &share.queue, 0)?.finish(name);
-            finished = unblock(repeat).await.map(drop);
-        }
-        finished
     }
 
     /// Ends the relocation of the closed `old`. Unless the destination works to the end, the old directory stays
@@ -430,10 +342,6 @@ impl Disk {
         let closed = copy::stop(old).await.map_err(io::Error::other);
         let is_closed = closed.is_ok();
         let finished = match closed {
-            Ok(()) if to.goal == Goal::OwnImage => {
-                let finished = to.run(move |_| migration.finish(Path::new(IMAGE_FILE)).map(drop));
-                self.save_deleted_file(old, finished.await).await
-            }
             Ok(()) => self.relocate(old, migration, to).await,
             Err(error) => {
                 to.give_up(migration);
@@ -447,7 +355,7 @@ impl Disk {
             Ok(Some(stored)) => {
                 stored.drive.remember(stored.volume.identity());
                 let has_every_write = is_closed && !stored.volume.lost_writes();
-                self.adopt(stored).await;
+                self.adopt(stored);
                 if let Some(new) = self.copy(old.id()).filter(|_| has_every_write) {
                     old.migrating.reopened.get_or_init(|| new);
                 }
@@ -461,17 +369,11 @@ impl Disk {
         }
         self.context.report_due.notify_one();
         finished?;
-        let (disk, left) = (old.disk_name(), Arc::clone(old));
-        match old.volume.identity().is_in_place() {
-            true => {
-                let file = old.volume.identity().image.display();
-                tracing::info!(%disk, %file, "the copy has an image of its own, and no longer needs its imported file");
-            }
-            false if !to.store.drive.holds(old.id()) => return Ok(()),
-            false => {
-                tracing::info!(%disk, drive = ?to.store.drive.path, "the copy is on another drive")
-            }
+        if !to.store.drive.holds(old.id()) {
+            return Ok(());
         }
+        let (disk, left) = (old.disk_name(), Arc::clone(old));
+        tracing::info!(%disk, drive = ?to.store.drive.path, "the copy is on another drive");
         tidewater_blocking::spawn_blocking(move || left.free_deleted_image());
         Ok(())
     }

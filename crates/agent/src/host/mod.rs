@@ -12,6 +12,7 @@ pub(crate) mod disk;
 pub(crate) mod drive_watch;
 mod fill;
 pub(crate) mod import;
+mod imported_file;
 mod last_points;
 pub(crate) mod migration;
 mod relocation;

@@ -46,8 +46,8 @@ impl Disk {
             .find(|retired| retired.successor == Some(id))
             .filter(|retired| roles.contains(&(retired.location.copy, Role::Discarded)));
         let found = retired.and_then(|retired| Some((self.copy(retired.location.copy)?, retired)));
-        // A file that is in place goes back to its operator.
-        found.filter(|(copy, _)| !copy.volume.identity().is_in_place())
+        // An imported file goes back to its operator, who may have changed it already.
+        found.filter(|(copy, _)| copy.volume.imported_file().is_none())
     }
 
     /// Closes a former owner, and returns what its successor may assume about its image.

@@ -481,9 +481,9 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
         .zip(copy.in_place_problem.as_ref())
     {
         let message = format!(
-            "the copy of {disk} on {host} is still in {}, and cannot make an image of its own: {why}. \
-             Leave that file alone. The agent tries again, so remove the cause, or move the copy to \
-             another host",
+            "the copy of {disk} on {host} is still in {}, and has no image of its own: {why}. Leave that file \
+             alone. An agent of this release serves the copy only once it has one, so do not upgrade an older agent \
+             until then",
             path.display()
         );
         firing.about_disk(AlertKind::ImageInPlace, record, host, message);

@@ -262,12 +262,6 @@ impl DiskCommand {
                 };
                 let import = client.import_disk(&request);
                 let disk = until_created(client, &request.name, import).await?;
-                if disk.copies.iter().any(|copy| copy.path == request.path) {
-                    eprintln!(
-                        "Keep the file, and leave it alone. {} has yet to be upgraded, and so serves it in place.",
-                        request.host
-                    );
-                }
                 output.show(&disk)
             }
             Self::Show { disk } => output.show(&client.disk(&disk).await?),

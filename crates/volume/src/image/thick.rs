@@ -24,9 +24,8 @@ pub(super) struct Thickness {
 }
 
 impl Image {
-    /// Says whether trims must keep their space from now on. A file in place is left as it is. This never waits.
+    /// Says whether trims must keep their space from now on. This never waits.
     pub fn set_thick(&self, is_thick: bool) {
-        let is_thick = is_thick && !self.is_in_place;
         if self.thickness.is_wanted.swap(is_thick, SeqCst) != is_thick {
             self.thickness.provisioned_bytes.store(0, SeqCst);
         }

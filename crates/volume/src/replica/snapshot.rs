@@ -570,9 +570,6 @@ impl SnapshotReader {
 
     /// Fails unless all that has been read from the image so far is from this reader's instant. It blocks.
     pub(crate) fn check(&self) -> Result<(), Error> {
-        if self.image.is_given_back() {
-            (self.disconnected).get_or_init(|| "the disk has left its imported file".to_owned());
-        }
         self.failure().map_or(Ok(()), |why| {
             let why = format!("the snapshot has been given up: {why}");
             Err(Error::MustDisconnect(why))

@@ -82,7 +82,7 @@ impl Volume {
             .is_multiple_of(COMMITS_MIN)
             && self.starts_tasks.load(Relaxed)
             && !self.is_tracked()
-            && !self.image.can_part_from_logs()
+            && !self.image.has_sync_counter()
             && (commits.counted_at.lock().replace(Instant::now()))
                 .is_some_and(|at| at.elapsed() < PAUSE);
         if is_due && !commits.is_watched.swap(true, Relaxed) {

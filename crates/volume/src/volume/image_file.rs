@@ -189,7 +189,6 @@ pub(super) fn open(
         Some(Arc::clone(state)),
     )
     .with_allocation(allocation)
-    .with_place(is_in_place)
     .with_sync_counter(sync_counter);
     if shares_space {
         image = image.with_reserve(directory.reserve());

@@ -79,8 +79,7 @@ impl Volume {
     ) -> io::Result<()> {
         let (own, image, epochs) = (&self.last_write, &self.image, self.epochs());
         let is_owner = epochs.won > Epoch::UNINITIALIZED && epochs.validity == Validity::Live;
-        let is_useful = !self.identity.is_in_place() || image.has_refused_sync_counter();
-        if !is_owner || !is_useful || !image.has_synced(image.write_count()) {
+        if !is_owner || !image.has_synced(image.write_count()) {
             return Ok(());
         }
         // A write that is past its check of the sample is in the image's queue once this lock is free.

@@ -1,9 +1,8 @@
-//! Gives a copy a new image while the copy is in use: one of its own if it is in place, or one on another drive.
+//! Gives a copy a new image, on another drive or in the place of an imported file, while the copy may be in use.
 //!
 //! The image is copied to a draft in rounds. The first has all of its data, and each later one has the
 //! blocks that were written during the one before. The last round runs once the copy has been closed.
-//! For a copy in place, replacing the identity file then ends the migration in one step. A crash before that
-//! step leaves the copy with every write in its old image, and the migration starts again.
+//! A crash leaves the copy with every write in its old image, and the migration starts again.
 
 use std::io;
 use std::path::Path;
@@ -16,9 +15,8 @@ use crate::crash;
 use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
 use crate::new_image::NewImage;
-use crate::state::{IDENTITY_FILE, Identity, StateFile};
-use crate::storage::{Directory, Slot, block_on};
-use crate::sync_counter;
+use crate::state::{Identity, StateFile};
+use crate::storage::{Directory, block_on};
 use crate::units::{BlockBitmap, BlockRange, ByteRange, block_count};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
@@ -48,23 +46,9 @@ pub struct Migration {
 }
 
 impl Migration {
-    /// Starts the first round. The copy must not be in doubt. The draft's writes give way to the guests of
-    /// `drive`, and the finished image will be called `name`. It fails if that would leave less than
-    /// `spare_bytes` free.
+    /// Starts the first round, with the draft in `directory`. The draft's writes give way to the guests of `drive`. It fails
+    /// if the draft would leave less than `spare_bytes` free.
     pub fn begin(
-        volume: &Arc<Volume>,
-        name: &Path,
-        drive: &Arc<DriveQueue>,
-        spare_bytes: u64,
-    ) -> io::Result<Self> {
-        assert!(volume.identity.is_in_place(), "the image is not its own");
-        // An earlier migration may have crashed just before its end.
-        volume.directory.remove(name)?;
-        Self::begin_in(volume, &volume.directory, drive, spare_bytes)
-    }
-
-    /// Like [`Migration::begin`], with the draft in any `directory`. [`Migration::finish_image`] ends it.
-    pub fn begin_in(
         volume: &Arc<Volume>,
         directory: &Arc<dyn Directory>,
         drive: &Arc<DriveQueue>,
@@ -149,39 +133,11 @@ impl Migration {
         self.vouch_for(&self.volume.identity);
     }
 
-    fn vouch_for(&self, identity: &Identity) {
+    pub(crate) fn vouch_for(&self, identity: &Identity) {
         crash::point("migration-before-fingerprint");
         if let Err(error) = self.volume.doubt.carry_over(&*self.directory, identity) {
             tracing::warn!(%error, "the copy will be compared with the disk's others");
         }
-    }
-
-    /// Ends the migration of a copy in place, whose image is then called `name`. [`Volume::close`] must have
-    /// succeeded, and the copy is to be opened anew whether this succeeds or not.
-    pub fn finish(mut self, name: &Path) -> io::Result<Identity> {
-        self.finish_image(name)?;
-        let (volume, directory) = (&self.volume, &*self.directory);
-        // From here on, the time that the close has stored shows a revert of the file.
-        sync_counter::forget(&volume.directory)?;
-        directory.sync()?;
-        crash::point("migration-before-identity");
-        let identity = Identity {
-            image: name.to_owned(),
-            ..volume.identity.clone()
-        };
-        Slot::create(directory, Path::new(IDENTITY_FILE), &identity)?;
-        self.vouch_for(&identity);
-        Ok(identity)
-    }
-
-    /// Whether the closed `volume` still needs its imported file, although that has been deleted. Its data then lasts
-    /// only as long as `volume`, so a migration that has failed must be begun and finished again.
-    pub fn must_be_repeated(volume: &Volume) -> bool {
-        let has_own_image = || {
-            Volume::identify(&*volume.directory)
-                .is_ok_and(|it| it.is_none_or(|it| !it.is_in_place()))
-        };
-        volume.identity.is_in_place() && volume.is_image_deleted() && !has_own_image()
     }
 
     /// Makes the blocks that have been written since the last round began the next one's work.

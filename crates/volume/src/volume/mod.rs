@@ -72,11 +72,12 @@ use crate::write_op::WriteOp;
 #[derive(Debug)]
 pub struct Volume {
     identity: Identity,
-    directory: Arc<dyn Directory>,
+    pub(crate) directory: Arc<dyn Directory>,
     /// The device that holds the directory.
     drive: Option<(u32, u32)>,
-    state: Arc<StateFile>,
-    doubt: DoubtFile,
+    pub(crate) state: Arc<StateFile>,
+    pub(crate) doubt: DoubtFile,
+    pub(crate) copied_from: Option<in_place::CopiedFrom>,
     notes: NotesFile,
     unreadable: Arc<UnreadableBlocks>,
     differences: DifferencesFile,
@@ -161,8 +162,7 @@ impl Volume {
         }
         let image = match image_file::open_and_lock(&*directory, identity)? {
             Some(image) => image,
-            None if !identity.is_in_place() => directory.create(&identity.image)?,
-            None => return Err(io::ErrorKind::NotFound.into()),
+            None => directory.create(&identity.image)?,
         };
         if image.length()? != size_bytes {
             image.set_length(size_bytes)?;
@@ -172,7 +172,7 @@ impl Volume {
         crate::crash::point("copy-before-identity");
         Slot::create(&*directory, Path::new(IDENTITY_FILE), identity)?;
         crate::crash::point("copy-after-identity");
-        Self::open(directory)?.ok_or_else(|| io::ErrorKind::NotFound.into())
+        Self::open_as_it_is(directory)?.ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
     pub(crate) fn limits(&self) -> crate::storage::Limits {
@@ -197,7 +197,15 @@ impl Volume {
 
     /// Opens the copy in `directory`, if there is one, and finishes whatever a crash interrupted.
     /// The copy's gate starts out closed. A copy whose image is older than its state is quarantined.
+    /// One that is in an imported file needs [`Volume::open_imported`].
     pub fn open(directory: Arc<dyn Directory>) -> io::Result<Option<Self>> {
+        match Self::open_as_it_is(directory)? {
+            Some(volume) if volume.needs_own_image() => Err(io::ErrorKind::Unsupported.into()),
+            found => Ok(found),
+        }
+    }
+
+    pub(crate) fn open_as_it_is(directory: Arc<dyn Directory>) -> io::Result<Option<Self>> {
         Self::recover(Arc::clone(&directory)).inspect_err(|_| {
             // The drive may have dropped what the last process wrote, and the next would not know.
             if let Ok(Some(file)) = directory.open(Path::new(IDENTITY_FILE))
@@ -254,6 +262,7 @@ impl Volume {
         let whole_disk = BlockRange::covering(0..image.size_bytes());
         Ok(Some(Self {
             open_id: directory.salt()?,
+            copied_from: in_place::CopiedFrom::load(&*directory, &state.get())?,
             drive: (directory.metadata(Path::new(IDENTITY_FILE))).map(|it| it.device),
             notes,
             unreadable,

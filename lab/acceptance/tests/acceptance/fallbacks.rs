@@ -8,8 +8,7 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Guest, Layout, Pattern};
 use tidewater_rig::{Cluster, Run, Sandbox, have_root};
 
-use crate::harness::{ClusterExt, MIB, run_scenario, with_cluster};
-use crate::in_place::{three_old_hosts, upgrade_daemons};
+use crate::harness::{ClusterExt, MIB, with_cluster};
 
 const DISK_BYTES: u64 = 64 * MIB;
 
@@ -74,7 +73,7 @@ fn without_io_uring() -> Result<()> {
     })
 }
 
-/// The image is in place on ramfs, which refuses `O_DIRECT` and has no holes.
+/// The image is on ramfs, which refuses `O_DIRECT` and has no holes.
 #[test]
 fn without_direct_io() -> Result<()> {
     if !have_root() {
@@ -87,12 +86,14 @@ fn without_direct_io() -> Result<()> {
         .args(["-tramfs", "images"])
         .arg(&images)
         .run()?;
-    let allowed = ["--allow-import", images.to_str().expect("the path is text")];
-    run_scenario(three_old_hosts()?.args("ash", &allowed), |cluster| {
-        let image = images.join("db");
-        fs::File::create(&image)?.set_len(DISK_BYTES)?;
-        cluster.cli().disk_import("db", &image, "ash")?;
-        upgrade_daemons(cluster)?;
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", DISK_BYTES, "ash")?;
+        let (ash, image) = (cluster.node("ash"), cluster.image("db", "ash")?);
+        ensure!(ash.stop()?.success());
+        Command::new("mv").arg(&image).arg(&images).run()?;
+        std::os::unix::fs::symlink(images.join("image.raw"), image)?;
+        ash.start()?;
+        cluster.wait_until_up()?;
         serves_and_moves(cluster, "no direct I/O")
     })
 }

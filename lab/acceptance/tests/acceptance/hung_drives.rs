@@ -14,7 +14,7 @@ use tidewater_rig::{
 
 use crate::drives::{import, on_two_file_systems, restart_with};
 use crate::harness::{ClusterExt, MIB, run_scenario};
-use crate::in_place::{three_old_hosts, upgrade_daemons};
+use crate::in_place::{put_in_place, three_old_hosts, upgrade_all_but_ash};
 use crate::kept_copies::write_mark;
 
 /// These are more disks than an agent starts at once on one drive.
@@ -44,7 +44,8 @@ fn with_imports(scenario: impl FnOnce(&Cluster, &Path) -> Result<()>) -> Result<
             fs::write(&path, vec![7; 1 << 20])?;
             cluster.cli().disk_import(disk, &path, "ash")?;
         }
-        upgrade_daemons(cluster)?;
+        put_in_place(cluster, &images(cluster, &volume))?;
+        upgrade_all_but_ash(cluster)?;
         mark_and_run(cluster, &volume, scenario)
     })
 }

@@ -14,7 +14,7 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts, with_cluster};
-use crate::in_place::{three_old_hosts, upgrade_daemons};
+use crate::in_place::{standby_in_place, three_old_hosts, upgrade_all_but_ash};
 
 fn layout() -> Layout {
     Layout::scattered(128 * MIB, 16 * MIB)
@@ -330,13 +330,7 @@ fn a_cancelled_evacuation_leaves_the_standby_on_the_former_owners_host() -> Resu
 #[test]
 fn a_standby_in_an_imported_file_gives_up_its_point_if_its_directory_is_restored() -> Result<()> {
     run_scenario(three_old_hosts()?, |cluster| {
-        let guest = protected_import(cluster)?;
-        let (_, job) = hold_and_pause(cluster)?;
-        cluster.cli().move_complete(&job.id, &["--wait"])?;
-        cluster
-            .cli()
-            .wait_for_standby("db", StandbyState::Current)?;
-        upgrade_daemons(cluster)?;
+        let (_, guest) = standby_in_place(cluster)?;
         let ash = cluster.node("ash");
         ash.kill();
         let backup = ash.snapshot()?;
@@ -345,6 +339,7 @@ fn a_standby_in_an_imported_file_gives_up_its_point_if_its_directory_is_restored
         writing.stop()?;
         ensure_homes(cluster, "cedar", "ash", &guest)?;
 
+        upgrade_all_but_ash(cluster)?;
         cluster.node("cedar").pause()?;
         ash.roll_back(&backup)?;
         ash.start()?;
@@ -384,16 +379,6 @@ fn a_disk_is_copied_if_its_standby_has_died() -> Result<()> {
         let guest = protected_disk(cluster, "")?;
         cluster.node("cedar").kill();
         is_copied(cluster, &guest)
-    })
-}
-
-#[test]
-fn a_disk_is_copied_if_its_image_is_in_place() -> Result<()> {
-    run_scenario(three_old_hosts()?, |cluster| {
-        let guest = protected_import(cluster)?;
-        upgrade_daemons(cluster)?;
-        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
-        always_protected(cluster, || is_copied(cluster, &guest))
     })
 }
 

@@ -1,7 +1,6 @@
 //! An image that is in place on a volume of its own, which is reverted to a snapshot while the agent's data
-//! directory stays as it is.
+//! directory stays as it is. The previous release serves it, and this one starts after the revert.
 
-use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -10,7 +9,7 @@ use tidewater_device::Request;
 use tidewater_rig::{Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_for};
 
 use crate::harness::{ClusterExt, MIB, run_scenario};
-use crate::in_place::{three_old_hosts, upgrade_daemons};
+use crate::in_place::{empty_disk_in_place, three_old_hosts};
 use crate::rollbacks::{NEW, OLD, add_standby, alert, connect, read, write, write_and_flush};
 
 fn imported_image(cluster: &Cluster) -> PathBuf {
@@ -29,12 +28,8 @@ fn with_imported_disk(
         .namespaces()
         .file_systems(kind, 512 * MIB);
     run_scenario(hosts.import_volumes(), |cluster| {
-        let image = imported_image(cluster);
-        File::create(&image)?.set_len(16 * MIB)?;
-        File::open(cluster.node("ash").import_dir())?.sync_all()?;
-        cluster.cli().disk_import("db", &image, "ash")?;
+        empty_disk_in_place(cluster, 16 * MIB)?;
         write_and_flush(cluster, "ash", OLD)?;
-        upgrade_daemons(cluster)?;
         scenario(cluster)
     })
 }
@@ -150,17 +145,19 @@ fn a_reverted_image_with_no_replica_does_not_serve_even_after_another_restart() 
 fn an_image_whose_volume_is_remounted_or_loses_power_serves_again() -> Result<()> {
     for kind in [FileSystem::Ext4, FileSystem::Xfs] {
         with_imported_disk(kind, |cluster| {
-            let ash = cluster.node("ash");
             cluster.reboot_machine("ash")?;
             assert_eq!(read(cluster, "ash", "db")?, OLD);
-
+            Ok(())
+        })?;
+        with_imported_disk(kind, |cluster| {
+            let ash = cluster.node("ash");
             add_standby(cluster, "--sync")?;
             flush_new_data(cluster)?;
             write(&connect(cluster, "ash", "db")?, NEW)?;
             ash.cut_power(PowerLoss::Total)?;
             ash.start()?;
             assert_eq!(read(cluster, "ash", "db")?, NEW);
-            assert_eq!(cluster.image("db", "ash")?, imported_image(cluster));
+            ensure!(!ash.log()?.contains("rolled back"), "it was not trusted");
             Ok(())
         })?;
     }

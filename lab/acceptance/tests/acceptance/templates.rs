@@ -16,7 +16,7 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts, with_cluster};
-use crate::in_place::{three_old_hosts, upgrade_daemons};
+use crate::in_place::{put_in_place, three_old_hosts, upgrade_all_but_ash};
 
 /// A template of this many MiB has a counter at the start of each.
 const COUNTERS: u64 = 96;
@@ -266,7 +266,20 @@ fn a_copy_takes_nothing_from_an_imported_file_that_was_reused_after_a_failover()
         fs::write(&path, vec![1; BYTES])?;
         let shown = path.display();
         cluster.operate(&format!("disk import base --path {shown} --host ash"))?;
-        upgrade_daemons(cluster)?;
+        put_in_place(cluster, &[("base", path.clone())])?;
+        // The record must say so too, as that of version 9 did.
+        let file = cluster.sandbox().path("registry.json");
+        cluster.operate(&format!("registry backup {}", file.display()))?;
+        let mut backup: serde_json::Value = serde_json::from_slice(&fs::read(&file)?)?;
+        let entries = backup["entries"].as_object_mut().into_iter().flatten();
+        for (_, record) in entries.filter(|(key, _)| key.starts_with("disk/")) {
+            let copy = &record["owner"]["copy"];
+            let import = serde_json::json!({"copy": copy, "path": path, "is_declared_raw": false});
+            record["origin"] = serde_json::json!({ "Import": import });
+        }
+        fs::write(&file, backup.to_string())?;
+        cluster.replace_registry(Some(&file))?;
+        upgrade_all_but_ash(cluster)?;
         cluster.operate("standby add base --to cedar --sync")?;
         (cluster.cli()).wait_for_standby("base", StandbyState::Current)?;
 

@@ -1,14 +1,14 @@
 //! Timeouts: how long a silent destination is waited for, and how long a copy that nobody needs is
 //! kept.
 
-use std::fs::{self, File};
+use std::fs;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Guest, Layout, Pattern};
 use tidewater_rig::{MoveState, Role, TIMEOUT, wait_until};
 
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, with_cluster};
-use crate::in_place::{three_old_hosts, upgrade_daemons};
+use crate::in_place::{empty_disk_in_place, three_old_hosts};
 
 #[test]
 fn a_stalled_destination_does_not_hold_the_guest() -> Result<()> {
@@ -60,11 +60,11 @@ fn stale_and_abandoned_copies_expire_but_an_imported_image_stays() -> Result<()>
     run_scenario(
         three_old_hosts()?.args(Role::Controller, &retention),
         |cluster| {
-            let imported = cluster.node("ash").import_dir().join("old.raw");
-            File::create(&imported)?.set_len(GIB)?;
-            let disk = cluster.cli().disk_import("db", &imported, "ash")?;
-            let guest = Guest::install(Layout::scattered(GIB, 8 * MIB), &disk.attach_uri)?;
-            upgrade_daemons(cluster)?;
+            let imported = empty_disk_in_place(cluster, GIB)?;
+            let uri = cluster.node("ash").copy_uri("db");
+            let guest = Guest::install(Layout::scattered(GIB, 8 * MIB), &uri)?;
+            cluster.node("ash").restart()?;
+            cluster.ensure_owner("db", "ash", &guest)?;
             let expires_on = |host| {
                 let copies = cluster.node(host).data_dir().join("copies");
                 wait_until("the copy to go", TIMEOUT, || {

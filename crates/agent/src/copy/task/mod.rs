@@ -90,13 +90,11 @@ struct CopyTask {
 }
 
 /// Starts the task of a copy that has just been opened. Its gate stays closed until it wins an epoch.
-/// The copy's directory is on `drive`, and its image on the device with the number `image_device`.
 pub(crate) fn start(
     context: &Arc<Context>,
     record_cache: &RecordCache,
     volume: Volume,
     drive: Arc<Drive>,
-    image_device: u64,
 ) -> Arc<LocalCopy> {
     if volume.epochs().validity != Validity::Live {
         volume.refuse();
@@ -112,12 +110,12 @@ pub(crate) fn start(
     );
     let (sender, commands) = mpsc::channel(QUEUED_COMMANDS_MAX);
     context.guest_waits.align(&volume.waits);
-    let drive_share = context.drives.share_of(image_device, &context.config);
+    let drive_share = context.drives.share_of(drive.device, &context.config);
     let copy = Arc::new(LocalCopy {
         context: Arc::clone(context),
         record_cache: record_cache.clone(),
         volume: Arc::new(volume),
-        thread_group: crate::threads::group_of(drive.device, image_device),
+        thread_group: drive.device,
         drive,
         drive_guest: tidewater_volume::DriveGuest::new(&drive_share.queue),
         drive_share,

@@ -196,7 +196,7 @@ impl Node {
         let disk = host.ensure_disk(record.id);
         let candidate = Candidate::inspect(data.path(), context.name(), false).unwrap();
         let drive = Arc::new(candidate.open(None).unwrap());
-        let copy = copy::start(&context, &disk.record_cache, volume, drive, 0);
+        let copy = copy::start(&context, &disk.record_cache, volume, drive);
         disk.copies.send_modify(|copies| {
             copies.insert(copy.id(), Arc::clone(&copy));
         });

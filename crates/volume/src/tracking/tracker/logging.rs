@@ -45,7 +45,7 @@ impl Tracker {
         let (wanted, bare) =
             self.update(|pipeline| (pipeline.want_flush(), pipeline.unsynced_bare()));
         let logged = self.log_through(wanted, on_sealed);
-        match bare.filter(|_| !is_blocking() && !self.image.can_part_from_logs()) {
+        match bare.filter(|_| !is_blocking() && !self.image.has_sync_counter()) {
             // Earlier batches went to the image without their data being logged, so both files are synced at once.
             Some(bare) => {
                 let (logged, synced) = Box::pin(join(logged, self.sync_through(bare))).await;
@@ -205,10 +205,9 @@ impl Tracker {
         {
             self.update(Pipeline::want_room_in_log);
         }
-        // An image that is in place must hold every flushed write itself, because no log is replayed into
+        // An image on another volume must hold every flushed write itself, because no log is replayed into
         // one that may have parted from it.
-        if (bytes > log.length() / 2 || self.image.can_part_from_logs()) && !batch.writes.is_empty()
-        {
+        if (bytes > log.length() / 2 || self.image.has_sync_counter()) && !batch.writes.is_empty() {
             contents = Contents::Bare;
         }
         if contents == Contents::Bare {

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Pattern;
-use tidewater_rig::{Node, StandbyState, TIMEOUT, binary_of, built_binary, wait_for};
+use tidewater_rig::{Node, StandbyState, TIMEOUT, built_binary, previous_binary, wait_for};
 
-use super::{NEW, OLD, VERSION_9, cluster_of, leader, old_cluster, run_as};
+use super::{NEW, OLD, leader, old_cluster, run_as};
 use crate::harness::{ClusterExt, run_scenario};
 
 /// Starts a node with an earlier `binary`, which must fail. Returns the last line that it logged.
@@ -38,13 +38,28 @@ pub(super) fn describe_files(directory: &Path) -> Result<BTreeMap<PathBuf, Strin
     Ok(files)
 }
 
+/// Gives the file that names a data directory's host another `format`. An agent goes by that file.
+fn set_format(node: &Node, format: u32) -> Result<()> {
+    let path = node.data_dir().join("host");
+    let mut file = fs::read(&path)?;
+    for copy in file.chunks_mut(8192) {
+        let length = u32::from_le_bytes(copy[20..24].try_into()?) as usize;
+        copy[8..12].copy_from_slice(&format.to_le_bytes());
+        let check = crc_fast::crc32_iscsi(&copy[4..24 + length]);
+        copy[..4].copy_from_slice(&check.to_le_bytes());
+    }
+    Ok(fs::write(path, file)?)
+}
+
 #[test]
 fn a_new_agent_converts_nothing_until_a_controller_has_admitted_it() -> Result<()> {
-    run_scenario(cluster_of(binary_of(VERSION_9)?), |cluster| {
+    run_scenario(old_cluster()?, |cluster| {
         let (ash, controller) = (cluster.node("ash"), leader(cluster)?);
         let guest = cluster.small_disk("db", "ash")?;
         controller.kill();
         ash.stop()?;
+        set_format(ash, 4)?;
+        let before = describe_files(&ash.data_dir())?;
         ash.install(&built_binary()?);
         ash.start()?;
         wait_for("the agent to miss its controller", TIMEOUT, || {
@@ -58,8 +73,9 @@ fn a_new_agent_converts_nothing_until_a_controller_has_admitted_it() -> Result<(
         })?;
 
         ensure!(ash.stop()?.success());
+        ensure!(describe_files(&ash.data_dir())? == before);
         controller.start()?;
-        ash.install(&binary_of(VERSION_9)?);
+        ash.install(&previous_binary()?);
         ash.start()?;
         cluster.wait_until_up()?;
         cluster.ensure_owner("db", "ash", &guest)
@@ -67,7 +83,7 @@ fn a_new_agent_converts_nothing_until_a_controller_has_admitted_it() -> Result<(
 }
 
 #[test]
-fn only_the_last_release_opens_files_that_this_one_has_used() -> Result<()> {
+fn the_last_release_opens_files_that_this_one_has_used() -> Result<()> {
     run_scenario(old_cluster()?, |cluster| {
         let ash = cluster.node("ash");
         let guest = cluster.small_disk("db", "ash")?;
@@ -81,11 +97,6 @@ fn only_the_last_release_opens_files_that_this_one_has_used() -> Result<()> {
         writing.wait_for_more()?;
         ash.kill();
         writing.stop()?;
-
-        let before = describe_files(&ash.data_dir())?;
-        let refusal = refusal_of_old(ash, &binary_of(VERSION_9)?)?;
-        ensure!(refusal.contains("run that version again"), "{refusal}");
-        ensure!(describe_files(&ash.data_dir())? == before);
 
         run_as(cluster, ash, OLD)?;
         (cluster.cli()).wait_for_standby("other", StandbyState::Current)?;

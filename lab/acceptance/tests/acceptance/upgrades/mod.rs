@@ -1,6 +1,7 @@
-//! Clusters are upgraded from real builds of earlier commits, which `scripts/build-previous` makes.
+//! Clusters are upgraded from a real build of the last release, which `scripts/build-previous` makes.
 //!
-//! These guests use NBD. `lab/guests` upgrades a cluster under real VMs, also on vhost-user.
+//! These guests use NBD. `lab/guests` upgrades a cluster under real VMs, also on vhost-user. Older releases are in the
+//! samples of `lab/defects/upgrades/stopped_cluster_does_not_start.py`.
 
 mod going_back;
 mod guests;
@@ -20,22 +21,15 @@ use crate::harness::ClusterExt;
 
 pub(crate) const NEW: u32 = Version::CURRENT.0;
 const OLD: u32 = NEW - 1;
-/// The last release of version 9, which imported files in place.
-pub(crate) const VERSION_9: &str = "14f354d1";
 
 /// Describes a cluster of the previous version, with `ash` and `birch` in one rack, and `cedar` and
 /// `dogwood` in another.
 fn old_cluster() -> Result<Builder> {
-    Ok(cluster_of(previous_binary()?))
-}
-
-/// Describes the same hosts with another executable.
-fn cluster_of(binary: PathBuf) -> Builder {
-    Cluster::builder(binary)
+    Ok(Cluster::builder(previous_binary()?)
         .host("ash", "north")
         .host("birch", "north")
         .host("cedar", "south")
-        .host("dogwood", "south")
+        .host("dogwood", "south"))
 }
 
 fn binary(version: u32) -> Result<PathBuf> {
@@ -90,19 +84,5 @@ fn attach(cluster: &Cluster, disk: &str, arguments: &str) -> Result<String> {
 /// Raises the cluster's version.
 pub(crate) fn finish_upgrade(cluster: &Cluster) -> Result<()> {
     ensure!(cluster.operate("upgrade finish")?["cluster_version"] == NEW);
-    Ok(())
-}
-
-/// Has the last release raise the registry of a stopped cluster of version 9 to its own version. The hosts miss that
-/// release, so their files stay as version 9 left them.
-pub(crate) fn raise_to_version_10(cluster: &Cluster) -> Result<()> {
-    let (controller, binary) = (cluster.node("controller-0"), previous_binary()?);
-    controller.install(&binary);
-    controller.start()?;
-    let cli = cluster.cli().with_binary(&binary);
-    wait_for("the upgrade to be finished", TIMEOUT, || {
-        Ok(cli.run(&["upgrade", "finish", "--skip-down-hosts"])?)
-    })?;
-    ensure!(controller.stop()?.success());
     Ok(())
 }

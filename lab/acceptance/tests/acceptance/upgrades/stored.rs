@@ -1,4 +1,4 @@
-//! Whatever earlier builds have stored opens whole: the hosts' files, the registry, and its backups.
+//! Whatever the last release has stored opens whole: the hosts' files, the registry, and its backups.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -9,16 +9,13 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::{
-    Cli, Cluster, MoveState, Role, Run, StandbyState, TIMEOUT, binary_of, built_binary,
-    previous_binary, wait_for, wait_until,
+    Cli, Cluster, MoveState, Role, Run, StandbyState, TIMEOUT, built_binary, wait_for, wait_until,
 };
 
 use super::going_back::describe_files;
-use super::{VERSION_9, attach, cluster_of, finish_upgrade, raise_to_version_10};
+use super::{attach, finish_upgrade, old_cluster};
 use crate::harness::{ClusterExt, MIB, run_scenario, with_cluster, words};
 
-/// A build that has the number of version 9, but lacks much that was added to it later.
-const EARLY_BUILD: &str = "7da652d4";
 const DISK_BYTES: u64 = 64 * MIB;
 /// The block that is written after the first backup.
 const CHANGED_AT: u64 = 16 * MIB;
@@ -161,31 +158,8 @@ enum Registry {
     Backup,
 }
 
-/// Has every daemon of a cluster of version 9 run the last release, and kills them once its upgrade is finished.
-fn pass_through_the_last_release(cluster: &Cluster) -> Result<()> {
-    cluster.cli().install(&previous_binary()?);
-    for node in cluster.nodes() {
-        node.install(&previous_binary()?);
-        node.start()?;
-    }
-    wait_for("the upgrade", TIMEOUT, || cluster.operate("upgrade finish"))?;
-    cluster.nodes().iter().for_each(|node| node.kill());
-    Ok(())
-}
-
-/// `between` is what happens after the crash of the `old` build, and before this one starts.
-fn all_opens_whole(
-    old: PathBuf,
-    registry: Registry,
-    between: fn(&Cluster) -> Result<()>,
-) -> Result<()> {
-    // This version restores only the backups of the last release.
-    let restorer = if old == previous_binary()? {
-        built_binary()?
-    } else {
-        previous_binary()?
-    };
-    run_scenario(cluster_of(old), |cluster| {
+fn all_opens_whole(registry: Registry) -> Result<()> {
+    run_scenario(old_cluster()?, |cluster| {
         let remains = fill_and_crash(cluster)?;
         let cli = cluster.cli().with_binary(&built_binary()?);
         if registry == Registry::Backup {
@@ -195,10 +169,8 @@ fn all_opens_whole(
             );
             fs::remove_dir_all(&store)?;
             let (file, store) = (file.display(), store.display());
-            cli.with_binary(&restorer)
-                .run(&words(&format!("registry restore {file} --store {store}")))?;
+            cli.run(&words(&format!("registry restore {file} --store {store}")))?;
         }
-        between(cluster)?;
         cluster.cli().install(&built_binary()?);
         for node in cluster.nodes() {
             node.install(&built_binary()?);
@@ -221,16 +193,6 @@ fn all_opens_whole(
             cli.move_complete(&job.id, &["--wait"])?;
         }
         ensure_whole(cluster, &cli, &remains)?;
-        let ash = cluster.node("ash");
-        wait_until(
-            "the imported disk to get an image of its own",
-            TIMEOUT,
-            || {
-                Ok(cluster
-                    .image("imported", "ash")?
-                    .starts_with(ash.data_dir().join("copies")))
-            },
-        )?;
 
         for node in cluster.with_role(Role::Agent) {
             node.restart()?;
@@ -242,44 +204,12 @@ fn all_opens_whole(
 
 #[test]
 fn the_last_releases_disks_and_registry_open_whole() -> Result<()> {
-    all_opens_whole(previous_binary()?, Registry::Store, |_| Ok(()))
+    all_opens_whole(Registry::Store)
 }
 
 #[test]
 fn the_last_releases_disks_and_backup_open_whole() -> Result<()> {
-    all_opens_whole(previous_binary()?, Registry::Backup, |_| Ok(()))
-}
-
-#[test]
-fn an_early_builds_disks_and_registry_open_whole() -> Result<()> {
-    all_opens_whole(
-        binary_of(EARLY_BUILD)?,
-        Registry::Store,
-        raise_to_version_10,
-    )
-}
-
-#[test]
-fn an_early_builds_disks_and_backup_open_whole() -> Result<()> {
-    all_opens_whole(
-        binary_of(EARLY_BUILD)?,
-        Registry::Backup,
-        raise_to_version_10,
-    )
-}
-
-#[test]
-fn version_9s_disks_and_backup_open_whole() -> Result<()> {
-    all_opens_whole(binary_of(VERSION_9)?, Registry::Backup, raise_to_version_10)
-}
-
-#[test]
-fn version_9s_disks_and_registry_open_whole_after_a_crash_of_the_last_release() -> Result<()> {
-    all_opens_whole(
-        binary_of(VERSION_9)?,
-        Registry::Store,
-        pass_through_the_last_release,
-    )
+    all_opens_whole(Registry::Backup)
 }
 
 /// The archive has what a killed agent of 94616d9 left: its data directory `ash`, and a file that it served in
