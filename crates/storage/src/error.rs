@@ -163,6 +163,13 @@ pub enum VolumeError {
         /// Why it has not been copied.
         cause: io::Error,
     },
+    /// An owner cannot tell whether its standby has lost writes in some blocks, or damage.
+    #[error("the standby differs from the owner between bytes {} and {}. The owner was writing there when it crashed, \
+             but its old log does not say to which sectors, so either copy may be the right one", bytes.start, bytes.end)]
+    UnsureBlocks {
+        /// The first such blocks.
+        bytes: std::ops::Range<u64>,
+    },
     /// A program that ignores locks has written to an imported file.
     #[error("another program wrote to the file while it was being copied")]
     WrittenWhileCopied,
@@ -238,6 +245,7 @@ impl VolumeError {
             | Self::Failed { .. }
             | Self::GrewDuringMigration
             | Self::WrittenWhileCopied
+            | Self::UnsureBlocks { .. }
             | Self::NotReplica
             | Self::TrackingStopped
             | Self::ChangeIndexBroken

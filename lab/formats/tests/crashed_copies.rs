@@ -230,3 +230,37 @@ fn the_checksums_of_every_format_tell_sound_blocks_from_damaged_ones() {
         assert_eq!(readable(&files), [false, false, true, false], "{ADVICE}");
     }
 }
+
+/// Offers an owner other data for each of its interrupted writes, and returns whether it took each. What it refuses
+/// stays as it was.
+fn offer_other_data(files: &Files) -> Vec<bool> {
+    let volume = open(files).unwrap();
+    let interrupted = volume.interrupted_bytes_in(volume.durable_position());
+    let offer = |bytes: std::ops::Range<u64>| {
+        let held = volume.image().read(bytes.clone()).unwrap();
+        volume.put_back(bytes.start, &held.clone().into()).unwrap();
+        let other = held.iter().map(|byte| !byte).collect();
+        let is_taken = volume.put_back(bytes.start, &other).is_ok();
+        if !is_taken {
+            volume.put_back_hole(bytes.clone()).ok();
+        }
+        assert_eq!(volume.image().read(bytes).unwrap() != held, is_taken);
+        is_taken
+    };
+    interrupted.iter().map(offer).collect()
+}
+
+#[test]
+fn an_owner_takes_back_only_the_sectors_that_its_logs_know_to_have_been_written() {
+    let copies = [COPIES, EARLY_COPIES].into_iter().flat_map(|name| {
+        let golden = fs::read(golden_path("files", 4, name)).unwrap();
+        let golden = lz4_flex::block::decompress_size_prepended(&golden).unwrap();
+        postcard::from_bytes::<Vec<(String, Files)>>(&golden).unwrap()
+    });
+    let old = Vec::from_iter(copies.flat_map(|(_, files)| offer_other_data(&files)));
+    assert!(old.contains(&false), "{old:?}");
+
+    let owners = (0..50).map(|seed| crash_copies(seed)[0].clone());
+    let present = Vec::from_iter(owners.flat_map(|files| offer_other_data(&files)));
+    assert!(!present.is_empty() && !present.contains(&false));
+}

@@ -20,7 +20,7 @@ use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{CopyLocation, DiskRecord, Position, Role};
 use tidewater_transport::Connection;
-use tidewater_volume::{ByteRange, SnapshotReader, Tail, Volume, pieces};
+use tidewater_volume::{ByteRange, SnapshotReader, Tail, Volume, VolumeError, pieces};
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
@@ -130,7 +130,10 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
     let attempt = async {
         if let Err(error) = read.await {
             if !is_overruled {
-                let advice = match error {
+                let advice = match &error {
+                    ReadError::Io(error) if is_unsure(error) => {
+                        format!("{error}. To keep both, {}", way_out(true))
+                    }
                     ReadError::Io(_) => format!(
                         "this host's own storage refuses them: {error}. Free some space there, or repair it. \
                          Otherwise {}",
@@ -150,6 +153,11 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
         true
     };
     copy.stopped.run_until_cancelled(attempt).await == Some(true)
+}
+
+fn is_unsure(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|it| it.downcast_ref());
+    matches!(cause, Some(VolumeError::UnsureBlocks { .. }))
 }
 
 /// What an owner reads from a standby.
@@ -208,7 +216,7 @@ async fn read_back(
     Ok(())
 }
 
-/// Sends `request` to a replica. Returns `None` if that has nothing to lend, or is too old to be asked.
+/// Sends `request` to a replica. Returns `None` if that has nothing to lend.
 pub(super) async fn dial_replica(
     copy: &LocalCopy,
     replica: &CopyLocation,
@@ -223,7 +231,6 @@ pub(super) async fn dial_replica(
     };
     match dialled {
         Ok((_, PeerResponse::NoPoint)) => Ok(None),
-        Err(error) if error.is_unsupported() => Ok(None),
         dialled => Ok(Some(dialled?)),
     }
 }

@@ -335,11 +335,6 @@ pub(crate) enum HandshakeError {
 }
 
 impl DialError {
-    /// Returns whether the peer is too old for the request.
-    pub(crate) fn is_unsupported(&self) -> bool {
-        self.is_of_kind(io::ErrorKind::Unsupported)
-    }
-
     /// Returns whether no agent has answered, in time or at all.
     pub(crate) fn is_unanswered(&self) -> bool {
         use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};

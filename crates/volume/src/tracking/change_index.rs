@@ -68,7 +68,7 @@ pub(crate) enum Entry {
     Samples(Vec<Sample>),
     /// Consecutive batches, from number `first` on. Each has one run for each write.
     Batches { first: Sequence, runs: Vec<Runs> },
-    /// The bytes of each write, for those batches that a crash has interrupted and that cover part of a block.
+    /// The bytes of each write, for the batches that a crash has interrupted. Earlier versions left some or all out.
     Bytes(Vec<(Sequence, Vec<ByteRange>)>),
 }
 

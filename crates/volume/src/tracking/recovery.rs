@@ -6,6 +6,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use tidewater_bitmap::RangeSet;
 use tidewater_ownership::{CopyId, Sequence};
 
 use super::backlog::ResumeState;
@@ -39,7 +40,15 @@ pub(crate) struct Recovered {
 /// The numbers and blocks of consecutive batches, oldest first.
 type Batches = VecDeque<(Sequence, Runs)>;
 /// The numbers of batches and the bytes of their writes, oldest first.
-pub(crate) type Interrupted = Vec<(Sequence, Vec<ByteRange>)>;
+type Written = Vec<(Sequence, Vec<ByteRange>)>;
+
+/// The batches that the image may have lost in a crash.
+#[derive(Debug, Default)]
+pub(crate) struct Interrupted {
+    pub batches: Written,
+    /// The blocks in `batches` of which it is not known which sectors were written. The logs of version 9 list only blocks.
+    pub unsure: RangeSet,
+}
 
 /// What the change index says about one peer.
 #[derive(Debug)]
@@ -227,10 +236,11 @@ pub(crate) fn recover(
         extend(
             &mut index.writer,
             &mut replay,
-            Entry::Batches { first, runs },
+            vec![Entry::Batches { first, runs }],
         )?;
     }
-    note_bytes(&mut index.writer, &mut replay, logged_bytes)?;
+    let entries = replay.entries_for_bytes(logged_bytes);
+    extend(&mut index.writer, &mut replay, entries)?;
     // The log must be closed before any batch that it lacks reaches the image.
     state.update(|state| state.commits = None)?;
     replay.expect_to_reach(state.get().sequence)?;
@@ -275,13 +285,9 @@ pub(crate) fn recover(
         let writes = read_staged(sequence)?;
         if !writes.is_empty() {
             let (first, runs) = (sequence, vec![writes.iter().map(WriteOp::blocks).collect()]);
-            extend(
-                &mut index.writer,
-                &mut replay,
-                Entry::Batches { first, runs },
-            )?;
-            let bytes = writes.iter().map(WriteOp::bytes).collect();
-            note_bytes(&mut index.writer, &mut replay, vec![(sequence, bytes)])?;
+            let bytes = vec![(sequence, writes.iter().map(WriteOp::bytes).collect())];
+            let entries = vec![Entry::Batches { first, runs }, Entry::Bytes(bytes)];
+            extend(&mut index.writer, &mut replay, entries)?;
             apply_unflushed(image, state, &writes)?;
         }
     }
@@ -289,27 +295,17 @@ pub(crate) fn recover(
     Ok(replay.finish(index))
 }
 
-/// Makes `entry` durable in the recovered `index`, and replays it. A bad sector at its end counts as damage, because
+/// Makes `entries` durable in the recovered `index`, and replays them. A bad sector at its end counts as damage, because
 /// every later recovery would meet it too. If the whole drive fails, giving the index up fails as well.
-fn extend(index: &mut Writer, replay: &mut Replay, entry: Entry) -> io::Result<()> {
-    let offset = index.length() - index.length() % BLOCK_BYTES;
-    match index
-        .append(&entry, &[])
-        .and_then(|()| index.sync_and_prove_twice())
-    {
-        Err(error) if is_media_error(&error) => Err(Corruption::BadSector { offset }.into()),
-        result => result.map(|()| replay.step(entry)),
+fn extend(index: &mut Writer, replay: &mut Replay, entries: Vec<Entry>) -> io::Result<()> {
+    if entries.is_empty() {
+        return Ok(());
     }
-}
-
-/// Adds the bytes of `batches` to the recovered `index`, where their blocks do not tell those.
-fn note_bytes(index: &mut Writer, replay: &mut Replay, mut batches: Interrupted) -> io::Result<()> {
-    let is_partial = |bytes: &ByteRange| !(bytes.start | bytes.end).is_multiple_of(BLOCK_BYTES);
-    batches
-        .retain(|(batch, bytes)| !replay.bytes.contains_key(batch) && bytes.iter().any(is_partial));
-    match batches.is_empty() {
-        true => Ok(()),
-        false => extend(index, replay, Entry::Bytes(batches)),
+    let offset = index.length() - index.length() % BLOCK_BYTES;
+    let appended = (entries.iter()).try_for_each(|entry| index.append(entry, &[]));
+    match appended.and_then(|()| index.sync_and_prove_twice()) {
+        Err(error) if is_media_error(&error) => Err(Corruption::BadSector { offset }.into()),
+        result => result.map(|()| entries.into_iter().for_each(|entry| replay.step(entry))),
     }
 }
 
@@ -351,6 +347,15 @@ impl Replay {
             bytes: BTreeMap::new(),
             ever_synced: false,
         }
+    }
+
+    /// Returns the entries that add the bytes of `batches` to the index, where it lacks them.
+    fn entries_for_bytes(&self, mut batches: Written) -> Vec<Entry> {
+        /// This keeps an entry far below the size of a record.
+        const BATCHES_PER_ENTRY: usize = 16;
+        batches.retain(|(batch, _)| !self.bytes.contains_key(batch));
+        let entries = batches.chunks(BATCHES_PER_ENTRY);
+        entries.map(|it| Entry::Bytes(it.to_vec())).collect()
     }
 
     /// Returns the batch up to which the image is known to be durable.
@@ -470,21 +475,21 @@ impl Replay {
             };
             (peer, recovered)
         });
-        let interrupted = self.interrupted.into_iter().map(|(batch, runs)| {
-            let whole_blocks = || {
-                runs.iter()
-                    .map(|run| run.to_bytes(self.blocks * BLOCK_BYTES))
-                    .collect()
-            };
-            (
-                batch,
-                self.bytes.remove(&batch).unwrap_or_else(whole_blocks),
-            )
-        });
+        let mut interrupted = Interrupted::default();
+        for (batch, runs) in self.interrupted {
+            let known = self.bytes.remove(&batch);
+            (known.iter().flatten()).for_each(|it| interrupted.unsure.remove(it.clone()));
+            let bytes = known.unwrap_or_else(|| {
+                let blocks = runs.iter().map(|it| it.to_bytes(self.blocks * BLOCK_BYTES));
+                interrupted.unsure.extend(blocks.clone());
+                blocks.collect()
+            });
+            interrupted.batches.push((batch, bytes));
+        }
         Recovered {
             sequence: self.sequence,
             peer_trackers: peer_trackers.collect(),
-            interrupted: interrupted.collect(),
+            interrupted,
             index: Some(index),
         }
     }

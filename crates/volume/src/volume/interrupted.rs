@@ -3,6 +3,10 @@
 //! The change index lists the blocks of the batches that had not been synced when the copy stopped. After a
 //! power cut nobody was promised those. But a snapshot of the device looks just the same, and the guest may
 //! have flushed them after it was taken. A standby that has them must then not be overwritten.
+//!
+//! Invariant: no sector is put back unless it is known to have been written. Suppose that an old log lists only block 7, and
+//! the standby's block 7 differs from the owner's. The standby may have a flushed write there, or damage beside an unflushed
+//! one. Either choice could lose data, so the owner keeps both versions, and waits for an operator.
 
 use std::io;
 
@@ -10,14 +14,15 @@ use tidewater_bitmap::RangeSet;
 use tidewater_ownership::Position;
 
 use super::Volume;
-use crate::units::ByteRange;
+use crate::error::VolumeError;
+use crate::units::{ByteRange, pieces, within};
 use crate::write_op::WriteOp;
 
 impl Volume {
     /// Whether recovery has found writes that may be missing from the image, and they are yet to be dealt with.
     pub fn has_interrupted_writes(&self) -> bool {
         self.tracker().is_some_and(|tracker| {
-            let batches = tracker.interrupted.lock();
+            let batches = &tracker.interrupted.lock().batches;
             batches.iter().any(|(_, runs)| !runs.is_empty())
         })
     }
@@ -30,7 +35,7 @@ impl Volume {
         let own = self.durable_position();
         let is_in_history = point.epoch == own.epoch && point <= own;
         if let Some(tracker) = self.tracker().filter(|_| is_in_history) {
-            for (sequence, writes) in &*tracker.interrupted.lock() {
+            for (sequence, writes) in &tracker.interrupted.lock().batches {
                 for written in writes {
                     match *sequence <= point.sequence {
                         true => bytes.insert(written.clone()),
@@ -59,15 +64,42 @@ impl Volume {
         if bytes.is_empty() || self.image.read(bytes).is_ok_and(|held| held == data[..]) {
             return Ok(());
         }
+        self.expect_equal_where_unsure(offset, data)?;
         let writes = Vec::from_iter(WriteOp::sparse(offset, data));
         self.image.apply_all_from_reserve(&writes)
     }
 
     /// Like [`Volume::put_back`] for `bytes` that are to read as zeroes. It costs nothing where the image has a hole.
     pub fn put_back_hole(&self, bytes: ByteRange) -> io::Result<()> {
-        self.image
-            .data_in(bytes)
-            .try_for_each(|data| self.image.apply_all_from_reserve(&[WriteOp::zero(data?)]))
+        self.image.data_in(bytes).try_for_each(|data| {
+            let data = data?;
+            for piece in
+                (self.unsure_in(data.clone()).into_iter()).flat_map(|it| pieces(it, 1 << 20))
+            {
+                self.expect_equal_where_unsure(
+                    piece.start,
+                    &vec![0; within(&piece, piece.start).end],
+                )?;
+            }
+            self.image.apply_all_from_reserve(&[WriteOp::zero(data)])
+        })
+    }
+
+    fn unsure_in(&self, bytes: ByteRange) -> Vec<ByteRange> {
+        self.tracker().map_or(Vec::new(), |tracker| {
+            let interrupted = tracker.interrupted.lock();
+            interrupted.unsure.overlapping(bytes).collect()
+        })
+    }
+
+    /// Fails if putting `data` at `offset` would change a sector that may not have been written.
+    fn expect_equal_where_unsure(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        for bytes in self.unsure_in(offset..offset + data.len() as u64) {
+            if self.image.read(bytes.clone())? != data[within(&bytes, offset)] {
+                return Err(VolumeError::UnsureBlocks { bytes }.into());
+            }
+        }
+        Ok(())
     }
 
     /// Makes durable what has been put back, and forgets the interrupted writes.

@@ -50,7 +50,8 @@ impl Volume {
     pub fn find_missing_writes(&self) -> io::Result<MissingWrites> {
         let headers = bare_writes::load(&*self.directory, self.epochs().won)?;
         let headers = BTreeMap::from_iter(headers.iter().map(|it| (it.sequence, it)));
-        let batches = (self.tracker()).map_or(Vec::new(), |it| it.interrupted.lock().clone());
+        let batches =
+            (self.tracker()).map_or(Vec::new(), |it| it.interrupted.lock().batches.clone());
         let (mut missing, mut later) = (MissingWrites::default(), RangeSet::new());
         for (sequence, written) in batches.into_iter().rev() {
             let parts = headers.get(&sequence).map_or(Vec::new(), |it| it.parts());

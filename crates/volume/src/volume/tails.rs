@@ -48,6 +48,7 @@ impl Volume {
         bytes.extend(tail.iter().filter(|it| !it.is_empty()).cloned());
         bytes.remove(self.size_bytes()..u64::MAX);
         if let Some(tracker) = self.tracker() {
+            (tail.iter()).for_each(|it| tracker.interrupted.lock().unsure.remove(it.clone()));
             tracker.withdraw_samples()?;
             tracker.record_changes(&BlockSet::covering(&bytes).iter().collect())?;
         }
