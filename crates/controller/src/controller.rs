@@ -37,10 +37,10 @@ use crate::followers::{Followers, StrandedHosts};
 use crate::inbox::Inbox;
 use crate::order_watchers::{OrderWatchers, Subscription};
 use crate::relay::Relay;
+use crate::request_locks::RequestLocks;
 use crate::shared_check::SharedCheck;
 use crate::state_lock::StateLock;
 use crate::store::{COMMITS_AT_ONCE, Store};
-use crate::tries::Tries;
 use crate::verifications::Verifications;
 
 /// How long a request waits for the catalog to catch up with the registry before its client is told
@@ -115,7 +115,7 @@ pub(crate) struct Controller {
     pub alerting: Mutex<usize>,
     pub inbox: Inbox,
     pub may_lack_space: crate::signals::Suspects,
-    pub tries: Tries,
+    pub request_locks: RequestLocks,
     pub rollouts: crate::signals::Signals,
     pub verifications: Verifications,
     /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
@@ -245,7 +245,7 @@ impl Controller {
             reconciled: watch::Sender::new(()),
             planning: tokio::sync::Mutex::new(()),
             ordering_evacuation: tokio::sync::Mutex::new(()),
-            tries: Tries::default(),
+            request_locks: RequestLocks::default(),
             rollouts: Default::default(),
             verifications: Verifications::default(),
             alerting: Mutex::new(0),
@@ -449,7 +449,7 @@ impl Controller {
         caller: &Caller,
         work: impl Future<Output = ApiResult<T>>,
     ) -> ApiResult<T> {
-        let _turn = self.tries.take_turn(caller).await;
+        let _turn = self.request_locks.take_turn(caller).await;
         let may_act = self.read_current(|cluster| Ok(caller.may_act(cluster)));
         let outcome = match may_act.await? {
             true => Ok(work.await?),

@@ -30,13 +30,13 @@ mod reading;
 mod rebalance;
 mod reconciler;
 mod relay;
+mod request_locks;
 mod rollout;
 mod shared_check;
 mod signals;
 mod state_lock;
 mod store;
 mod tasks;
-mod tries;
 mod verifications;
 
 use std::io;

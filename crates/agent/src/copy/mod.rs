@@ -41,7 +41,7 @@ mod template;
 mod tests;
 mod unchecked;
 mod verify;
-mod vigil;
+mod watchdog;
 
 pub(crate) use backups::{BackupError, begin_backup, export_for_owner, take_change_record};
 pub(crate) use handle::{LocalCopy, LocalRole};

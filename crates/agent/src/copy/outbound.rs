@@ -21,7 +21,7 @@ use tracing::Instrument;
 use super::change_records::backlogs_to_keep;
 use super::handle::{LocalCopy, Outgoing};
 use super::operation::Operation;
-use super::vigil::{News, Vigil};
+use super::watchdog::{News, ReplicaWatchdog};
 use crate::context::Backoff;
 use crate::peer::handshake::{OwnerHistory, PeerRequest, PeerResponse, dial_for_version};
 use crate::peer::socket_route::SocketRoute;
@@ -328,7 +328,7 @@ impl Sender {
             news,
             ..
         } = &self;
-        let vigil = Vigil {
+        let watchdog = ReplicaWatchdog {
             copy,
             to,
             mirror,
@@ -336,7 +336,7 @@ impl Sender {
         };
         tokio::select! {
             () = self.send_until_stopped() => self.to.copy,
-            never = vigil.keep() => match never {},
+            never = watchdog.keep() => match never {},
         }
     }
 
@@ -427,7 +427,7 @@ impl Sender {
         let (connection, version) = match dialled.map_err(std::io::Error::other)? {
             (connection, PeerResponse::Mirror, version) => (connection, version),
             (connection, PeerResponse::MirrorOnProbation(left), version) => {
-                // The standby must not be enrolled before the vigil has heard of this.
+                // The standby must not be enrolled before the watchdog has heard of this.
                 self.mirror.set_limping(true);
                 self.news.send_modify(|news| news.probation = Some(left));
                 (connection, version)

@@ -8,7 +8,7 @@ use tidewater_api::agent::{CopyReport, CopyState, IMAGE_FILE, copy_directory};
 use tidewater_cluster::{Cluster, reported_copies};
 use tidewater_ownership::{Answer, CopyLocation, DiskRecord, Epoch, HostName};
 
-use super::remains::{Condition, Remnant, default_source, remains, source_on};
+use super::remains::{Condition, SurvivingCopy, default_source, remains, source_on};
 use crate::facts::units;
 
 /// Keeps a message to a few lines. `disk show` lists every copy.
@@ -17,10 +17,10 @@ const WAYS_MAX: usize = 4;
 /// How to make a new disk from what is left of this one, as a clause that begins with a verb. The best way comes
 /// first, and a copy is left out if a better one has all that it may hold.
 pub fn recovery_advice(cluster: &Cluster, record: &DiskRecord) -> String {
-    let mut listed = Vec::<Remnant>::new();
-    for remnant in remains(cluster, record) {
-        if !listed.iter().any(|it| it.covers(cluster, &remnant)) {
-            listed.push(remnant);
+    let mut listed = Vec::<SurvivingCopy>::new();
+    for surviving in remains(cluster, record) {
+        if !listed.iter().any(|it| it.covers(cluster, &surviving)) {
+            listed.push(surviving);
         }
     }
     let ways = listed.iter().take(WAYS_MAX);
@@ -45,7 +45,7 @@ pub(super) fn way_to_newer_copy(
     candidates: &[&Answer],
 ) -> Option<String> {
     let newest = candidates.first()?.position;
-    let is_passed_over = |it: &Remnant| {
+    let is_passed_over = |it: &SurvivingCopy| {
         it.may_exceed(newest)
             && candidates
                 .iter()
@@ -56,39 +56,39 @@ pub(super) fn way_to_newer_copy(
 }
 
 /// Names a copy and the command that reads it, in words that can follow "make a disk".
-pub(crate) fn way(cluster: &Cluster, record: &DiskRecord, remnant: &Remnant) -> String {
+pub(crate) fn way(cluster: &Cluster, record: &DiskRecord, surviving: &SurvivingCopy) -> String {
     let (disk, host) = (
         super::kept::kept_name(cluster, record),
-        &remnant.location.host,
+        &surviving.location.host,
     );
-    let copy = match (remnant.role, remnant.condition) {
-        _ if remnant.is_kept => "the copy that is kept",
+    let copy = match (surviving.role, surviving.condition) {
+        _ if surviving.is_kept => "the copy that is kept",
         (CopyRole::Owner, _) => "the owner's copy",
         (CopyRole::Incoming, _) | (_, Condition::Unfinished) => "the unfinished copy",
         (CopyRole::Standby, _) => "the standby's point",
         (CopyRole::Stale, _) => "the stale copy",
     };
     let mut way = format!("from {copy} on {host}");
-    if !remnant.is_reachable {
+    if !surviving.is_reachable {
         way += ", once that host is back,";
     }
     let recover = format!(" with `tidewater disk recover {disk} --as NEW");
     let default = default_source(cluster, record, !cluster.is_serving(record));
-    let is_named_by_host = source_on(cluster, record, host) == Some(*remnant);
-    if remnant.is_kept && remnant.condition == Condition::Unopened && is_named_by_host {
+    let is_named_by_host = source_on(cluster, record, host) == Some(*surviving);
+    if surviving.is_kept && surviving.condition == Condition::Unopened && is_named_by_host {
         way += &format!("{recover} --from {host}` once it opens, or else");
     }
-    way += &if remnant.role == CopyRole::Standby && default == Some(*remnant) {
+    way += &if surviving.role == CopyRole::Standby && default == Some(*surviving) {
         format!("{recover}`")
-    } else if remnant.is_recoverable() && is_named_by_host {
+    } else if surviving.is_recoverable() && is_named_by_host {
         format!("{recover} --from {host}`")
     } else {
-        match path(cluster, record, remnant.location).to_str() {
+        match path(cluster, record, surviving.location).to_str() {
             None | Some("") => " by importing a copy of its image".to_owned(),
             Some(path) => format!(" by importing a copy of {path}"),
         }
     };
-    way += match remnant.condition {
+    way += match surviving.condition {
         Condition::Unopened => " (its agent cannot open it, so check the file system)",
         Condition::Unfinished => {
             " (it may hold flushed writes that no other copy has, but it may be incomplete, so check the file system)"

@@ -9,7 +9,7 @@ use tidewater_cluster::{Cluster, may_be_on_missing_drive, owner_flaw};
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, KeepReason};
 
 use super::dropped::unheard_discards;
-use super::remains::{Condition, Remnant, remains};
+use super::remains::{Condition, SurvivingCopy, remains};
 use crate::changes::keep;
 
 /// The changes that delete a disk. `is_owner_away` says that the owner's host has not been shown to have been up
@@ -57,7 +57,7 @@ fn unique_copies<'a>(
     record: &'a DiskRecord,
     is_owner_away: bool,
 ) -> Vec<&'a CopyLocation> {
-    let is_given_up = |it: &Remnant| {
+    let is_given_up = |it: &SurvivingCopy| {
         let new = (record.retired_copy(it.location.copy))
             .and_then(|old| cluster.catalog.disks.get(&old.recovered_as?));
         let was_recovered = new.is_some_and(|new| {

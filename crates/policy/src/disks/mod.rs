@@ -27,7 +27,7 @@ pub use self::kept::{has_unproven_point, kept_copy};
 pub use self::name_reuse::{postdated_serials, revoke_successors};
 pub use self::new_disks::{NewDisk, new_disk, new_record};
 pub(crate) use self::remains::remains;
-pub use self::remains::{Condition, Remnant, default_source, source_on};
+pub use self::remains::{Condition, SurvivingCopy, default_source, source_on};
 pub use self::revise::{revise, revise_within};
 pub use self::survivor::rely_on;
 pub(crate) use self::upkeep::{

@@ -18,7 +18,7 @@ use crate::facts::standbys;
 
 /// A copy that may hold data of its disk, and that is not about to serve it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Remnant<'a> {
+pub struct SurvivingCopy<'a> {
     pub location: &'a CopyLocation,
     pub role: CopyRole,
     pub condition: Condition,
@@ -46,7 +46,7 @@ pub enum Condition {
     Whole,
 }
 
-impl Remnant<'_> {
+impl SurvivingCopy<'_> {
     /// Whether `disk recover` makes a disk of this copy. An overtaken one may match no point of the disk, so it is
     /// used only once it is known to be needed.
     pub fn is_recoverable(&self) -> bool {
@@ -73,9 +73,9 @@ impl Remnant<'_> {
     }
 }
 
-/// The disk's remnants, the best first. That is by their condition, and then by their position. Of equals, the
+/// The disk's surviving copies, the best first. That is by their condition, and then by their position. Of equals, the
 /// standby comes first.
-pub(crate) fn remains<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> Vec<Remnant<'a>> {
+pub(crate) fn remains<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> Vec<SurvivingCopy<'a>> {
     ranked(cluster, record, None)
 }
 
@@ -83,7 +83,7 @@ fn ranked<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
     host: Option<&HostName>,
-) -> Vec<Remnant<'a>> {
+) -> Vec<SurvivingCopy<'a>> {
     let forgotten = forgotten_standby(cluster, record, host).map(|at| (at, Role::Standby));
     let unheard = (record.unheard_destination.iter())
         .filter(|at| record.role(at.copy).is_none())
@@ -92,7 +92,7 @@ fn ranked<'a>(
         .chain(unheard.map(|at| (at, Role::Incoming)))
         .filter(|(at, _)| host.is_none_or(|host| at.host == *host));
     let mut all =
-        Vec::from_iter(copies.filter_map(|(at, role)| remnant(cluster, record, at, role)));
+        Vec::from_iter(copies.filter_map(|(at, role)| surviving_copy(cluster, record, at, role)));
     all.sort_by_key(|it| Reverse((it.condition, it.position)));
     all
 }
@@ -103,18 +103,18 @@ pub fn default_source<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
     is_owner_lost: bool,
-) -> Option<Remnant<'a>> {
+) -> Option<SurvivingCopy<'a>> {
     let all = remains(cluster, record);
     let mut standbys = (all.iter().copied())
         .filter(|it| it.role == CopyRole::Standby && it.condition >= Condition::Doubtful);
-    let is_recorded = |it: &Remnant| record.standby_locations().next() == Some(it.location);
+    let is_recorded = |it: &SurvivingCopy| record.standby_locations().next() == Some(it.location);
     let recorded = standbys.clone().find(is_recorded);
     if !is_owner_lost {
         return recorded;
     }
     let standby = recorded.or_else(|| standbys.next())?;
     // A standby that is out of reach may have gone on, unless the registry has forgotten one that came after it.
-    let is_newer = |it: &Remnant| {
+    let is_newer = |it: &SurvivingCopy| {
         let is_known = standby.is_reachable || record.role(it.location.copy).is_none();
         let is_ahead = match it.role == CopyRole::Stale && !it.is_reachable {
             true => it.may_exceed(standby.position),
@@ -134,13 +134,13 @@ pub fn source_on<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
     host: &HostName,
-) -> Option<Remnant<'a>> {
+) -> Option<SurvivingCopy<'a>> {
     let here = ranked(cluster, record, Some(host));
-    let is_complete = |it: &Remnant| it.condition >= Condition::Overtaken;
+    let is_complete = |it: &SurvivingCopy| it.condition >= Condition::Overtaken;
     let kept = (here.iter().copied().filter(|it| it.is_kept))
         .max_by_key(|it| (it.condition.min(Condition::Overtaken), it.position));
     let mut others = here.iter().copied().filter(|it| !it.is_kept);
-    let other = others.clone().find(Remnant::is_recoverable);
+    let other = others.clone().find(SurvivingCopy::is_recoverable);
     let Some((kept, other)) = kept.zip(other) else {
         return kept.or(other).or_else(|| others.next());
     };
@@ -161,12 +161,12 @@ fn may_be_overtaken(cluster: &Cluster, record: &DiskRecord, location: &CopyLocat
 }
 
 /// Describes a copy, unless it is known to hold nothing, is being deleted, or may yet serve as the owner.
-fn remnant<'a>(
+fn surviving_copy<'a>(
     cluster: &Cluster,
     record: &DiskRecord,
     location: &'a CopyLocation,
     role: Role,
-) -> Option<Remnant<'a>> {
+) -> Option<SurvivingCopy<'a>> {
     let report = cluster.copy_report(location);
     let is_unopened = cluster.is_missing(location)
         || (report.is_none() && may_be_on_missing_drive(cluster, location));
@@ -196,7 +196,7 @@ fn remnant<'a>(
         return None;
     }
     let (position, limit) = positions(cluster, record, location, condition);
-    Some(Remnant {
+    Some(SurvivingCopy {
         location,
         role,
         condition,
@@ -234,7 +234,7 @@ fn condition(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) ->
     }
 }
 
-/// A copy's [`Remnant::position`] and [`Remnant::limit`].
+/// A copy's [`SurvivingCopy::position`] and [`SurvivingCopy::limit`].
 fn positions(
     cluster: &Cluster,
     record: &DiskRecord,

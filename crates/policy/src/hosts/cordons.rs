@@ -8,7 +8,7 @@ use tidewater_ownership::{DriveId, HostName};
 
 /// The `entry` of `host`, once an operator has cordoned it.
 pub fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) -> HostEntry {
-    held(cluster, host, entry, Hold::Operator)
+    add_hold(cluster, host, entry, Hold::Operator)
 }
 
 /// The `entry` of `host`, once its patch has been given up. Any later rollout demands what it had `before`.
@@ -20,7 +20,7 @@ pub(crate) fn held_for_patch(
 ) -> HostEntry {
     HostEntry {
         before_patch: Some(before.cloned().unwrap_or_default()),
-        ..held(cluster, host, entry, Hold::Patch)
+        ..add_hold(cluster, host, entry, Hold::Patch)
     }
 }
 
@@ -29,8 +29,11 @@ pub(crate) fn is_held_for_patch(cluster: &Cluster, host: &HostName) -> bool {
     (cluster.catalog.hosts.get(host)).is_some_and(|it| it.has(Hold::Patch))
 }
 
-/// Whoever cordons a host that is down knows of that, so only the guests that have yet to be fenced count from then on.
-fn held(cluster: &Cluster, host: &HostName, entry: &HostEntry, hold: Hold) -> HostEntry {
+/// Returns the `entry` of `host`, cordoned for the reason `hold`.
+///
+/// `has_guests` tells a host that has died in use from one that was powered off on purpose. If the host is down, that flag
+/// stays set only while one of its guests may still be unfenced.
+fn add_hold(cluster: &Cluster, host: &HostName, entry: &HostEntry, hold: Hold) -> HostEntry {
     let has_guests = match cluster.is_up(host) {
         true => entry.has_guests,
         false => (entry.has_guests || !entry.cordoned) && cluster.may_have_died_with_guests(host),

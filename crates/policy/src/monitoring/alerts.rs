@@ -319,7 +319,7 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
         let disk = disks::kept_name(cluster, record);
         let host = &retired.location.host;
         let remains = disks::remains(cluster, record);
-        let Some(remnant) = remains.iter().find(|it| *it.location == retired.location) else {
+        let Some(surviving) = remains.iter().find(|it| *it.location == retired.location) else {
             continue;
         };
         let mut message = format!(
@@ -327,7 +327,7 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
              because {}. Make a new disk {}. It is kept until you run `tidewater disk discard-copy \
              {disk} --host {host} --kept`",
             explain(reason),
-            disks::way(cluster, record, remnant)
+            disks::way(cluster, record, surviving)
         );
         let unopened = (cluster.copy_report(&retired.location)).filter(|it| it.cannot_open);
         if let Some(error) = unopened.and_then(|it| it.error.as_ref()) {

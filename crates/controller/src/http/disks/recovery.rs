@@ -12,7 +12,7 @@ use tidewater_ownership::{
 };
 use tidewater_policy::changes::{keep, new_copy_on};
 use tidewater_policy::checks;
-use tidewater_policy::disks::{self, Condition, Remnant};
+use tidewater_policy::disks::{self, Condition, SurvivingCopy};
 use tidewater_policy::facts::standbys;
 use utoipa_axum::routes;
 
@@ -65,8 +65,8 @@ async fn recover_disk(
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_at_rest).await;
     let decision = controller.decide(&caller, |cluster| {
-        let (old, remnant) = choose_copy(cluster, &disk, from)?;
-        let (source, from) = (remnant.location, describe(cluster, old, &remnant));
+        let (old, surviving) = choose_copy(cluster, &disk, from)?;
+        let (source, from) = (surviving.location, describe(cluster, old, &surviving));
         let origin = Origin::Recovery { from: source.copy };
         let name = request.new_name.clone();
         let owner = new_copy_on(&source.host);
@@ -260,7 +260,7 @@ async fn await_owner_if_it_matters(
 }
 
 /// Whether the copy is a replica without a recovery point, whose image its owner may still write to.
-fn is_being_filled(source: &Remnant) -> bool {
+fn is_being_filled(source: &SurvivingCopy) -> bool {
     source.condition == Condition::Unfinished
         && matches!(source.role, CopyRole::Incoming | CopyRole::Standby)
 }
@@ -293,7 +293,7 @@ fn choose_copy<'a>(
     cluster: &'a Cluster,
     disk: &DiskName,
     from: Option<&HostName>,
-) -> ApiResult<(&'a Versioned<DiskRecord>, Remnant<'a>)> {
+) -> ApiResult<(&'a Versioned<DiskRecord>, SurvivingCopy<'a>)> {
     if let Some(host) = from {
         checks::expect_host(cluster, host)?;
     }
@@ -330,7 +330,7 @@ fn choose_copy<'a>(
 }
 
 /// Why no disk can be made from `source` now, if that is so.
-fn obstacle(cluster: &Cluster, record: &DiskRecord, source: &Remnant) -> Option<String> {
+fn obstacle(cluster: &Cluster, record: &DiskRecord, source: &SurvivingCopy) -> Option<String> {
     let host = &source.location.host;
     // A replica that is seeded over an older image may have the only readable version of a block.
     let is_owner_damaged = flaws(cluster, record, &record.owner).any(Flaw::is_damage);
@@ -358,7 +358,7 @@ fn obstacle(cluster: &Cluster, record: &DiskRecord, source: &Remnant) -> Option<
 }
 
 /// Tells the operator what a disk that is made from `source` holds.
-fn describe(cluster: &Cluster, record: &DiskRecord, source: &Remnant) -> RecoveredFrom {
+fn describe(cluster: &Cluster, record: &DiskRecord, source: &SurvivingCopy) -> RecoveredFrom {
     let location = source.location;
     let (point_taken_at, age_seconds) = match record.retired_copy(location.copy) {
         Some(old) if !source.is_kept => (stale_copy_date(cluster, record, old), None),

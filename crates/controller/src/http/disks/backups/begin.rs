@@ -49,7 +49,7 @@ pub(super) async fn begin_backup(
         ));
     }
     controller.await_hosts().await;
-    let _turn = controller.tries.take_turn(&caller).await;
+    let _turn = controller.request_locks.take_turn(&caller).await;
     // If another try of this request has ended, this fails, and the decision below returns that try's result.
     let taken = take(&controller, &caller, &request).await;
     let decision = controller.decide(&caller, |cluster| {

@@ -14,9 +14,9 @@ use crate::controller::Caller;
 
 /// The requests of which a try is running here.
 #[derive(Debug, Default)]
-pub(crate) struct Tries(Mutex<HashMap<Uuid, Weak<AsyncMutex<()>>>>);
+pub(crate) struct RequestLocks(Mutex<HashMap<Uuid, Weak<AsyncMutex<()>>>>);
 
-impl Tries {
+impl RequestLocks {
     /// Waits until no other try of the caller's request is running, and keeps others out until the result is dropped.
     pub(crate) async fn take_turn(&self, caller: &Caller) -> Option<OwnedMutexGuard<()>> {
         let request = caller.request?;

@@ -34,7 +34,7 @@ const ROUND_TRIPS: u32 = 4;
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Watches the streams from an owner to one replica.
-pub(super) struct Vigil<'a> {
+pub(super) struct ReplicaWatchdog<'a> {
     pub copy: &'a LocalCopy,
     pub to: &'a CopyLocation,
     pub mirror: &'a Mirror,
@@ -61,7 +61,7 @@ async fn sleep_while_running(time: Duration) -> Duration {
     longest
 }
 
-impl Vigil<'_> {
+impl ReplicaWatchdog<'_> {
     pub(super) async fn keep(&self) -> Infallible {
         tokio::select! {
             never = self.watch_silences() => never,
