@@ -1,22 +1,24 @@
-//! Tells every file on a drive of a failed sync, although the kernel tells only one.
+//! Stops a whole file system once its drive has failed a flush.
 //!
-//! A write that has left the page cache, or has bypassed it, waits in the drive's cache until a sync of
-//! any file *flushes* that cache. A drive that fails a flush may drop all that the cache held, and does
-//! not report it again. So a failed flush counts as a failed sync of every file that had unsynced
-//! writes.
+//! A write that has left the page cache, or has bypassed it, waits in the drive's cache until a sync of any file
+//! *flushes* that cache. A drive that fails a flush may drop all that the cache held, and tells only the thread that
+//! asked. That may include the file system's journal and metadata, without which no later sync means anything. So
+//! **nothing is confirmed after a failed flush**, until the file system has been mounted anew.
 //!
-//! A flush that succeeds may have directly followed one that failed, whose thread has yet to learn of
-//! that. A sync therefore ends only when the flushes that were under way beside it have ended too.
+//! Say that `db` has an unsynced write, and the flush for `web` fails. The flush for `db` follows at once and succeeds,
+//! before the thread of `web` has learnt anything. So a sync ends only when the flushes that were under way beside it
+//! have ended too, and the sync of `db` then fails.
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use super::local::{Mounting, stop_drive_of};
 use super::{block_on, is_out_of_space};
 use crate::error::VolumeError;
 
@@ -27,20 +29,14 @@ pub fn failed_flushes() -> watch::Receiver<()> {
     FAILED_FLUSHES.subscribe()
 }
 
-/// Something that must leave a trace of a failed flush, in case the process dies next.
-pub trait FlushWatcher: Send + Sync {
-    /// Called before the failed flush returns. Its caller may hold any lock, so this must wait for none
-    /// that is held across I/O.
-    fn flush_failed(&self);
-}
-
-/// What this process knows about the write cache under one file system.
+/// What this process knows about the write cache under one mounting of a file system.
 #[derive(Debug, Default)]
 pub struct DriveCache {
-    failures: AtomicU64,
-    /// The other file systems that have the same drive under them.
-    neighbours: Mutex<Vec<Weak<Self>>>,
-    watchers: Mutex<Vec<Weak<dyn FlushWatcher>>>,
+    /// It is `None` for a simulated drive.
+    mounting: Option<Mounting>,
+    is_stopped: AtomicBool,
+    is_doubted: bool,
+    has_refused_write: AtomicBool,
     flushes: Mutex<Flushes>,
     flush_ended: Notify,
 }
@@ -57,43 +53,48 @@ struct Flushes {
 
 /// A flush that is under way. Dropping it says that it has not failed.
 #[derive(Debug)]
-pub struct Flush {
+pub(crate) struct Flush {
     cache: Arc<DriveCache>,
     number: u64,
 }
 
 impl DriveCache {
-    /// Makes each of two file systems count the other's failures. Neither waits for the other's
-    /// flushes, because one volume of a drive can be suspended alone.
-    pub(crate) fn share_with(self: &Arc<Self>, other: &Arc<Self>) {
-        self.neighbours.lock().push(Arc::downgrade(other));
-        other.neighbours.lock().push(Arc::downgrade(self));
-    }
-
-    /// Tells `watcher` of every later failure, for as long as it exists.
-    pub fn watch(&self, watcher: Weak<dyn FlushWatcher>) {
-        let mut watchers = self.watchers.lock();
-        watchers.retain(|watcher| watcher.strong_count() > 0);
-        watchers.push(watcher);
-    }
-
-    /// Counts a failed flush, and tells the watchers of it.
-    pub fn note_failure(self: &Arc<Self>) {
-        let mut caches = Vec::from_iter(self.neighbours.lock().iter().filter_map(Weak::upgrade));
-        caches.push(Arc::clone(self));
-        for cache in &caches {
-            cache.failures.fetch_add(1, SeqCst);
+    pub(crate) fn of(mounting: Mounting, is_stopped: bool, is_doubted: bool) -> Self {
+        Self {
+            mounting: Some(mounting),
+            is_stopped: is_stopped.into(),
+            is_doubted,
+            ..Self::default()
         }
-        let watchers = caches.iter().flat_map(|it| it.watchers.lock().clone());
-        for watcher in watchers.filter_map(|watcher| watcher.upgrade()) {
-            watcher.flush_failed();
-        }
-        FAILED_FLUSHES.send_replace(());
     }
 
-    /// Returns how many flushes have failed.
-    pub fn failures(&self) -> u64 {
-        self.failures.load(SeqCst)
+    /// Whether the drive has failed a flush. That never ends.
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(SeqCst)
+    }
+
+    /// Fails if the drive [is stopped](DriveCache::is_stopped).
+    pub fn check(&self) -> io::Result<()> {
+        match self.is_stopped() {
+            true => Err(VolumeError::DriveFailedFlush.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether the last process was killed during a flush whose result nobody knows, so that its unsynced writes
+    /// count as lost.
+    pub fn is_doubted(&self) -> bool {
+        self.is_doubted
+    }
+
+    /// Whether a durable write has met a bad sector.
+    pub fn has_refused_write(&self) -> bool {
+        self.has_refused_write.load(SeqCst)
+    }
+
+    /// Returns whether the drive was running until now.
+    pub(crate) fn stop(&self) -> bool {
+        !self.is_stopped.swap(true, SeqCst)
     }
 
     /// Returns for how long in all any flush has been under way.
@@ -102,8 +103,19 @@ impl DriveCache {
         flushes.time_running + (flushes.running_since).map_or(Duration::ZERO, |at| at.elapsed())
     }
 
-    /// Runs `flush`, which syncs something other than a file's data, and counts its failure.
+    /// Runs `flush`, and confirms its result. The data must have been handed to the drive before, so that a bad
+    /// sector is not taken for a failed flush. It blocks.
     pub fn flush(self: &Arc<Self>, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.flush_unconfirmed(flush)?;
+        block_on(self.confirm())
+    }
+
+    /// Like [`DriveCache::flush`], but waits for nothing else. [`DriveCache::confirm`] must follow.
+    pub(crate) fn flush_unconfirmed(
+        self: &Arc<Self>,
+        flush: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.check()?;
         let running = self.begin_flush();
         let result = flush();
         running.end(&result);
@@ -122,35 +134,40 @@ impl DriveCache {
         }
     }
 
-    /// Waits for the flushes that are under way.
-    pub(crate) async fn await_flushes(&self) {
+    /// Waits for the flushes that are under way, and fails if any has ever failed.
+    pub(crate) async fn confirm(&self) -> io::Result<()> {
         let last = self.flushes.lock().begun;
         loop {
             let ended = self.flush_ended.notified();
             if (self.flushes.lock().running.first()).is_none_or(|first| *first > last) {
-                break;
+                return self.check();
             }
             ended.await;
         }
     }
+}
 
-    /// Like [`DriveCache::await_flushes`], and fails unless there have been just `failures`.
-    pub async fn confirm(&self, failures: u64) -> io::Result<()> {
-        self.await_flushes().await;
-        match self.failures() == failures {
-            true => Ok(()),
-            false => Err(VolumeError::DriveFailedFlush.into()),
-        }
-    }
+/// Whether a sync that has ended with `error` may have cost the drive its cache. A lack of space is the file system's
+/// own refusal, and so is the answer of one that has no syncs.
+pub(crate) fn is_failed_flush(error: &io::Error) -> bool {
+    !is_out_of_space(error) && error.kind() != io::ErrorKind::InvalidInput
 }
 
 impl Flush {
-    /// Ends the flush. A lack of space is the file system's own refusal, and costs no other file
-    /// anything.
-    pub fn end(self, result: &io::Result<()>) {
-        if result.as_ref().is_err_and(|error| !is_out_of_space(error)) {
-            self.cache.note_failure();
+    pub(crate) fn end(self, result: &io::Result<()>) {
+        if let Err(error) = result
+            && is_failed_flush(error)
+            && self.cache.stop()
+        {
+            tracing::error!(%error, "a sync failed, so its drive is stopped until its file system has been replayed");
+            self.cache.mounting.inspect(|it| stop_drive_of(*it));
+            FAILED_FLUSHES.send_replace(());
         }
+    }
+
+    /// Ends the flush of a durable write that a bad sector has refused, and that therefore never got as far.
+    pub(crate) fn end_as_refused(self) {
+        self.cache.has_refused_write.store(true, SeqCst);
     }
 }
 
@@ -168,122 +185,6 @@ impl Drop for Flush {
     }
 }
 
-/// The writes to one open file that may be only in its drive's cache.
-#[derive(Debug)]
-pub struct UnsyncedWrites {
-    cache: Arc<DriveCache>,
-    /// How many of the drive's failures came before the oldest unsynced write, or have been reported by
-    /// a sync. It changes only while `counts` is held.
-    known_failures: AtomicU64,
-    counts: Mutex<Counts>,
-}
-
-#[derive(Debug, Default)]
-struct Counts {
-    begun: u64,
-    ended: u64,
-    synced: u64,
-    has_failed_sync: bool,
-}
-
-/// A write that is under way, until this is dropped.
-#[derive(Debug)]
-pub struct WriteInFlight(Arc<UnsyncedWrites>);
-
-impl UnsyncedWrites {
-    /// Starts the account of a file that has just been opened.
-    pub fn new(cache: Arc<DriveCache>) -> Arc<Self> {
-        Arc::new(Self {
-            known_failures: cache.failures().into(),
-            cache,
-            counts: Mutex::default(),
-        })
-    }
-
-    /// Returns the cache that the writes wait in.
-    pub fn cache(&self) -> &Arc<DriveCache> {
-        &self.cache
-    }
-
-    /// Call before the file is changed.
-    pub fn begin_write(self: &Arc<Self>) -> WriteInFlight {
-        let mut counts = self.counts.lock();
-        if counts.synced == counts.begun {
-            self.known_failures.store(self.cache.failures(), SeqCst);
-        }
-        counts.begun += 1;
-        WriteInFlight(Arc::clone(self))
-    }
-
-    /// Whether the drive may have dropped any of the writes, and no sync has reported that yet.
-    pub fn may_be_lost(&self) -> bool {
-        let has_news = || self.known_failures.load(SeqCst) != self.cache.failures();
-        has_news() && {
-            let counts = self.counts.lock();
-            counts.synced < counts.begun && has_news()
-        }
-    }
-
-    /// Like [`UnsyncedWrites::may_be_lost`], but it stays true once a sync has reported that.
-    pub(crate) fn may_ever_have_been_lost(&self) -> bool {
-        self.may_be_lost() || self.counts.lock().has_failed_sync
-    }
-
-    /// Runs `write`, which replaces every unsynced write that matters. Earlier failures of the drive then
-    /// no longer count for this file.
-    pub fn replace(&self, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let failures = self.cache.failures();
-        write()?;
-        let _counts = self.counts.lock();
-        self.known_failures.fetch_max(failures, SeqCst);
-        Ok(())
-    }
-
-    /// Syncs the file: `write_out` hands its data to the drive, and `flush` makes that durable. Only the
-    /// second concerns other files. Like the kernel, this reports each failure once. It blocks.
-    pub fn sync(
-        &self,
-        write_out: impl FnOnce() -> io::Result<()>,
-        flush: impl FnOnce() -> io::Result<()>,
-    ) -> io::Result<()> {
-        block_on(self.cover_with(async { write_out().and_then(|()| self.cache.flush(flush)) }))
-    }
-
-    /// Runs `sync`, which must tell the cache of its flush, and accounts for the writes that it covers.
-    pub(crate) async fn cover_with(
-        &self,
-        sync: impl Future<Output = io::Result<()>>,
-    ) -> io::Result<()> {
-        let (covered, exposed_since) = {
-            let counts = self.counts.lock();
-            let covered = (counts.ended == counts.begun).then_some(counts.begun);
-            (
-                covered,
-                (counts.synced < counts.begun).then(|| self.known_failures.load(SeqCst)),
-            )
-        };
-        let result = match (sync.await, exposed_since) {
-            (Ok(()), Some(failures)) => self.cache.confirm(failures).await,
-            (result, _) => result,
-        };
-        let mut counts = self.counts.lock();
-        match result {
-            Ok(()) => counts.synced = counts.synced.max(covered.unwrap_or(0)),
-            Err(_) => {
-                counts.has_failed_sync = true;
-                self.known_failures.store(self.cache.failures(), SeqCst);
-            }
-        }
-        result
-    }
-}
-
-impl Drop for WriteInFlight {
-    fn drop(&mut self) {
-        self.0.counts.lock().ended += 1;
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
@@ -292,62 +193,34 @@ mod tests {
 
     use super::*;
 
-    fn sync(file: &UnsyncedWrites) -> io::Result<()> {
-        file.sync(|| Ok(()), || Ok(()))
-    }
-
-    fn synced_file(cache: &Arc<DriveCache>) -> Arc<UnsyncedWrites> {
-        let file = UnsyncedWrites::new(Arc::clone(cache));
-        drop(file.begin_write());
-        sync(&file).unwrap();
-        file
-    }
-
     fn failure() -> io::Result<()> {
         Err(io::Error::other("the drive has failed"))
     }
 
     #[test]
-    fn a_failed_flush_fails_one_sync_of_each_file_that_had_unsynced_writes() {
-        let (cache, neighbour) = (Arc::<DriveCache>::default(), Arc::<DriveCache>::default());
-        cache.share_with(&neighbour);
-        let [written, idle, beside] = [&cache, &cache, &neighbour].map(synced_file);
-        drop([written.begin_write(), beside.begin_write()]);
+    fn no_flush_reaches_a_drive_that_has_failed_one() {
+        let cache = Arc::<DriveCache>::default();
         cache.flush(failure).unwrap_err();
-        drop(idle.begin_write());
-
-        assert!(written.may_be_lost() && beside.may_be_lost() && !idle.may_be_lost());
-        assert!(sync(&written).is_err() && sync(&beside).is_err() && sync(&idle).is_ok());
-        assert!(sync(&written).is_ok());
+        for _ in 0..2 {
+            cache.flush(|| panic!("the drive is used")).unwrap_err();
+        }
     }
 
     #[test]
-    fn a_write_that_outlasts_a_sync_stays_unsynced() {
-        let cache = Arc::default();
-        let file = synced_file(&cache);
-        let write = file.begin_write();
-        sync(&file).unwrap();
-        drop(write);
-        cache.flush(failure).unwrap_err();
-        assert!(file.may_be_lost());
-    }
-
-    #[test]
-    fn a_bad_sector_or_a_lack_of_space_concerns_only_its_own_file() {
-        let cache = Arc::default();
-        let [file, other] = [&cache; 2].map(synced_file);
-        drop(file.begin_write());
-        other.sync(failure, || Ok(())).unwrap_err();
-        let full = || Err(io::ErrorKind::StorageFull.into());
-        other.sync(|| Ok(()), full).unwrap_err();
-        assert!(sync(&file).is_ok());
+    fn a_lack_of_space_is_no_failed_flush() {
+        let cache = Arc::<DriveCache>::default();
+        for code in [libc::ENOSPC, libc::EDQUOT] {
+            let full = || Err(io::Error::from_raw_os_error(code));
+            cache.flush(full).unwrap_err();
+        }
+        cache.flush(|| Ok(())).unwrap();
     }
 
     #[test]
     fn a_sync_waits_for_the_result_of_a_flush_that_ran_beside_it() {
         let cache = Arc::<DriveCache>::default();
         let beside = cache.begin_flush();
-        let mut confirmed = pin!(cache.confirm(0));
+        let mut confirmed = pin!(cache.confirm());
         assert!(confirmed.as_mut().now_or_never().is_none());
         let _later = cache.begin_flush();
         beside.end(&failure());

@@ -21,9 +21,12 @@ pub enum VolumeError {
         /// The image's path.
         image: PathBuf,
     },
-    /// A flush has failed for another file on the same drive, while this one had unsynced writes.
-    #[error("the drive has failed a flush, and may have dropped unsynced writes")]
+    /// The drive has failed a flush, for whichever file.
+    #[error("the drive has failed a flush, and is stopped until its file system has been replayed")]
     DriveFailedFlush,
+    /// A sync of this file has failed, though the drive has failed no flush.
+    #[error("an earlier sync of the file has failed")]
+    EarlierSyncFailed,
     /// A file was written by a newer version of Tidewater.
     #[error("the file `{}` has format {found}, and this version reads none after {FILE_FORMAT}. A newer \
          version has used it, so run that version again", file.display())]
@@ -242,6 +245,7 @@ impl VolumeError {
             | Self::LogDamaged
             | Self::ChecksumLog(_)
             | Self::DriveFailedFlush
+            | Self::EarlierSyncFailed
             | Self::Failed { .. }
             | Self::GrewDuringMigration
             | Self::WrittenWhileCopied

@@ -47,13 +47,13 @@ pub use bad_sectors::{
     Mismatch, is_media_error, read_around, read_each_block, set_aside_if_bad, set_log_aside_if_bad,
 };
 pub use catch_ups::{CrowdedCatchUps, Place};
-pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
-pub use drive_cache::{Flush, FlushWatcher};
+pub(crate) use drive_cache::Flush;
+pub use drive_cache::{DriveCache, failed_flushes};
 pub use failed_tries::FailedTries;
 pub use failed_tries::PointKeeper;
 pub use limits::Limits;
-pub use local::HOLE_MAP_FILE;
 pub use local::{DriveWork, ImportedFile, LocalDirectory, OtherUsers, WorkCounter, sync_plain};
+pub use local::{HOLE_MAP_FILE, Mounting, cache_under, stopped_file_systems};
 pub use local::{forget_earlier_flushes, record_flushes, remove_orphaned_memory};
 pub use memory::{Mapping, Memory, Piece};
 pub use memory::{checked_word, free_memory};
@@ -183,12 +183,12 @@ pub trait File: Debug + Send + Sync {
     }
 
     /// Makes all finished writes and the file's length durable. After an error, any unsynced write
-    /// may have been lost, even if a later sync succeeds. It also fails if the drive has failed a flush
-    /// for another file while this one had unsynced writes.
+    /// may have been lost, even if a later sync succeeds. It always fails once the drive has failed a flush,
+    /// for whichever file.
     fn sync(&self) -> io::Result<()>;
 
-    /// Returns the account of this file's writes that may be only in its drive's cache.
-    fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
+    /// Returns the cache of the drive under this file.
+    fn drive_cache(&self) -> Option<&Arc<DriveCache>> {
         None
     }
 
@@ -408,22 +408,14 @@ pub fn sync_and_evict(file: &dyn File) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether the drive may have dropped unsynced writes of `file`, and no sync has reported that yet.
+/// Whether the drive may have dropped writes of `file`, so that it must not be used any more.
 pub fn may_have_lost_writes(file: &dyn File) -> bool {
-    (file.unsynced_writes()).is_some_and(|unsynced| unsynced.may_be_lost())
-        || file.has_lost_new_blocks()
+    is_stopped(file) || file.has_lost_new_blocks()
 }
 
-/// Runs `write`, which replaces every unsynced write of `file` that matters, so that the next sync does not
-/// fail for those.
-pub(crate) fn replace_unsynced(
-    file: &dyn File,
-    write: impl FnOnce() -> io::Result<()>,
-) -> io::Result<()> {
-    match file.unsynced_writes() {
-        Some(unsynced) => unsynced.replace(write),
-        None => write(),
-    }
+/// Whether the drive under `file` has failed a flush.
+pub fn is_stopped(file: &dyn File) -> bool {
+    file.drive_cache().is_some_and(|cache| cache.is_stopped())
 }
 
 /// Whether `error` reports a damaged file, as every [`Corruption`](error::Corruption) does.

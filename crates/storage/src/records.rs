@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use tidewater_device::Buffer;
 
 use super::bad_sectors::{padding_after, write_over};
-use super::{File, Reserve, is_out_of_space, may_have_lost_writes, read_around, replace_unsynced};
+use super::{File, Reserve, is_out_of_space, read_around};
 use crate::error::{Corruption, VolumeError};
 use crate::units::{BLOCK_BYTES, in_memory, pieces};
 
@@ -39,8 +39,6 @@ pub struct Writer {
     salt: u64,
     end: u64,
     durable: u64,
-    /// Whether the only record that is not durable is the empty one that followed the last sync.
-    ends_with_proof: bool,
     /// How far the file has been filled with zeroes.
     prepared: u64,
     /// Where the file may take space from when the file system is full.
@@ -79,7 +77,6 @@ impl Writer {
             salt,
             end: 0,
             durable: 0,
-            ends_with_proof: false,
             prepared: 0,
             reserve: None,
         }
@@ -105,22 +102,10 @@ impl Writer {
 
     fn append_encoded(&mut self, value: &[u8], payload: &[u8]) -> io::Result<()> {
         let end = self.end_after(value, payload)?;
-        self.restore_proof()?;
-        self.ends_with_proof = false;
         let header = self.header(self.end, self.durable, value, payload);
         self.write_at(&[&header, value, payload], self.end)?;
         self.end = end;
         Ok(())
-    }
-
-    /// Writes the empty record of the last sync again, if the drive may have dropped it. A file that is
-    /// idle always has that one unsynced, and its next sync must not fail for that, perhaps hours later.
-    fn restore_proof(&self) -> io::Result<()> {
-        if !self.ends_with_proof || !may_have_lost_writes(&*self.file) {
-            return Ok(());
-        }
-        let proof = self.header(self.durable, self.durable, &[], &[]);
-        replace_unsynced(&*self.file, || self.write_at(&[&proof], self.durable))
     }
 
     /// Returns where the next record would end.
@@ -157,9 +142,7 @@ impl Writer {
         self.sync_records()?;
         // The empty record says that the last real record is durable, so that damage to that one is
         // detected too.
-        self.append_encoded(&[], &[])?;
-        self.ends_with_proof = true;
-        Ok(())
+        self.append_encoded(&[], &[])
     }
 
     /// Like [`Writer::sync`], and repeats the empty record at the start of the next block, so that no damaged
@@ -170,14 +153,12 @@ impl Writer {
         let [near, far] = [self.end, end.next_multiple_of(BLOCK_BYTES)]
             .map(|offset| self.header(offset, self.durable, &[], &[]));
         self.write_at(&[&near, padding_after(end), &far], self.end)?;
-        (self.end, self.ends_with_proof) = (end, true);
+        self.end = end;
         Ok(())
     }
 
     /// Makes all records durable, the empty one of the last sync too, and adds no other.
     pub fn sync_records(&mut self) -> io::Result<()> {
-        self.restore_proof()?;
-        self.ends_with_proof = false;
         self.file.sync()?;
         self.durable = self.end;
         Ok(())

@@ -109,7 +109,9 @@ impl Reserve {
         if let Some(file) = directory.open(Path::new(RESERVE_FILE))? {
             // After a crash, or a restore from a sparse backup, the file may end in a hole.
             let held_bytes = whole_blocks(file.length()?.min(file.allocated_bytes()?));
-            file.set_length(held_bytes)?;
+            if !crate::is_stopped(&*file) {
+                file.set_length(held_bytes)?;
+            }
             reserve.held_bytes = held_bytes.into();
             reserve.wanted_bytes = held_bytes.into();
             reserve.file = file.into();

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN, FILE_FORMAT_USUAL};
 
 use super::bad_sectors::{set_aside_if_bad, write_over};
-use super::{Directory, File, Reserve, is_media_error, read_around, replace_unsynced};
+use super::{Directory, File, Reserve, is_media_error, is_stopped, read_around};
 use crate::error::{Corruption, VolumeError};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
@@ -73,6 +73,30 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         Ok(slot)
     }
 
+    /// Returns the value, as [`Slot::open`] does. It also answers on a stopped drive, where the value may not be
+    /// durable, so that an agent can still tell which drive that is and which copies it holds.
+    pub fn read(directory: &dyn Directory, name: &Path) -> io::Result<Option<T>> {
+        let opened = Self::open(directory, name).map(|it| it.map(|(_, value)| value));
+        opened.or_else(|error| match directory.open(name) {
+            Ok(Some(file)) if is_stopped(&*file) => Ok(Some(
+                Self::load(&file, name, &mut vec![0; 2 * COPY_BYTES])?.2,
+            )),
+            _ => Err(error),
+        })
+    }
+
+    /// Reads `both` copies, and returns the revision, the format and the value of the later one.
+    fn load(file: &Arc<dyn File>, name: &Path, both: &mut [u8]) -> io::Result<(u64, u32, T)> {
+        read_around(file, both, 0)?;
+        let (revision, format, encoded) = (both.chunks(COPY_BYTES).filter_map(parse).max())
+            .ok_or_else(|| Corruption::Checksum {
+                file: name.to_owned(),
+            })?;
+        check_format(name, format)?;
+        let value = postcard::from_bytes(encoded).map_err(Corruption::Undecodable)?;
+        Ok((revision, format, value))
+    }
+
     /// Returns the file and its value, if it exists. This makes the value durable, and repairs a
     /// damaged or older copy of it if the drive allows.
     pub fn open(directory: &dyn Directory, name: &Path) -> io::Result<Option<(Self, T)>> {
@@ -80,13 +104,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
             return Ok(None);
         };
         let mut both = vec![0; 2 * COPY_BYTES];
-        read_around(&file, &mut both, 0)?;
-        let (revision, format, encoded) = (both.chunks(COPY_BYTES).filter_map(parse).max())
-            .ok_or_else(|| Corruption::Checksum {
-                file: name.to_owned(),
-            })?;
-        check_format(name, format)?;
-        let value = postcard::from_bytes(encoded).map_err(Corruption::Undecodable)?;
+        let (revision, format, value) = Self::load(&file, name, &mut both)?;
         // A crash may have come between the write and its sync. What is read now is relied on.
         file.sync()?;
         let (first, second) = both.split_at(COPY_BYTES);
@@ -210,16 +228,13 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         // Whole sectors, so that replacing a value never has to grow the file.
         let mut copy = [&crc(&checked).to_le_bytes(), &checked[..]].concat();
         copy.resize(copy.len().next_multiple_of(512), 0);
-        // The loss of an earlier value that was never synced no longer matters.
         let write_at =
             |at| (self.reserve).spend(COPY_BYTES as u64, || write_over(&*self.file, &[&copy], at));
-        replace_unsynced(&*self.file, || {
-            write_at(0)?;
-            if copy.len() > 512 {
-                self.file.sync()?;
-            }
-            write_at(COPY_BYTES as u64)
-        })
+        write_at(0)?;
+        if copy.len() > 512 {
+            self.file.sync()?;
+        }
+        write_at(COPY_BYTES as u64)
     }
 }
 

@@ -38,9 +38,11 @@ pub enum Word {
     LogWritten,
     /// Names the files and the page cache with which the copy last won an epoch, or is 0.
     Files,
+    /// Names the page cache in which the copy was last opened, or is 0.
+    PageCache,
 }
 
-const WORDS: usize = Word::Files as usize + 1;
+const WORDS: usize = Word::PageCache as usize + 1;
 
 /// One copy's witness. No method waits for a drive.
 #[derive(Debug)]
@@ -91,7 +93,7 @@ impl Witness {
         )))
     }
 
-    /// Tells the witness of a copy that could not be opened, if there is one, that its drive has failed a flush.
+    /// Tells the witness of a copy that could not be opened, if there is one, that its drive may have failed a flush.
     pub fn note_failed_flush(directory: &dyn Directory) {
         let mut begun = [0; 8];
         if let Ok(Some(mapping)) = directory.memory().open(Piece::Witness)

@@ -31,8 +31,8 @@ use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
 use crate::storage::is_mismatch;
 use crate::storage::{
-    Access, Allocation, File, FlushWatcher, Operation, Reservation, Reserve, Word, block_on,
-    data_in, file_clock, is_media_error, is_out_of_space, may_have_lost_writes, unblock,
+    Access, Allocation, File, Operation, Reservation, Reserve, Word, block_on, data_in, file_clock,
+    is_media_error, is_out_of_space, is_stopped, unblock,
 };
 use crate::sync_counter::SyncCounter;
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count, in_memory};
@@ -60,7 +60,7 @@ const COPY_ON_WRITE_HEADROOM_BYTES: u64 = 16 << 20;
 ///
 /// The first failed sync is remembered, and every later write and sync fails too. The device may
 /// have dropped unsynced writes by then, and a later sync that succeeded would hide that. A flush
-/// that the drive fails for any other file counts too, if the image has unsynced writes.
+/// that the drive fails for any other file counts too.
 #[derive(Debug)]
 pub struct Image {
     file: Arc<dyn File>,
@@ -264,8 +264,10 @@ impl Image {
 
     /// Returns why the image itself may have lost writes.
     fn own_failure(&self) -> Option<&str> {
-        if may_have_lost_writes(&*self.file) {
+        if is_stopped(&*self.file) {
             self.note_failure(&VolumeError::DriveFailedFlush.into());
+        } else if self.file.has_lost_new_blocks() {
+            self.note_failure(&VolumeError::EarlierSyncFailed.into());
         }
         self.failure.get().map(String::as_str)
     }
@@ -834,9 +836,10 @@ impl Image {
     }
 
     /// Stores that a sync has failed, if one has. The kernel reports that only once, so the next
-    /// process must read of it in the state file.
+    /// process must read of it in the state file. A stopped drive is next used as after a power cut, which says as much.
     pub(crate) fn store_failure(&self) {
         if let Some(state) = self.own_failure().and(self.state.as_ref())
+            && !is_stopped(&*self.file)
             && let Err(error) = state.update(|state| state.cache = Cache::Lost)
         {
             tracing::error!(%error, "cannot store that unflushed writes may have been lost");
@@ -859,17 +862,6 @@ impl Image {
             let failure = failure.to_owned();
             Err(VolumeError::Failed { failure }.into())
         })
-    }
-}
-
-impl FlushWatcher for Image {
-    fn flush_failed(&self) {
-        if let Some(state) = self.own_failure().and(self.state.as_ref()) {
-            state.witness().set(Word::HasLostBlocks, 1);
-            if matches!(state.get().cache, Cache::Held(_)) {
-                state.mark_loss_without_waiting();
-            }
-        }
     }
 }
 

@@ -469,12 +469,6 @@ impl StateFile {
         }
     }
 
-    /// Records a loss without waiting for the state file's lock or the reserve's, which may both be held.
-    pub(crate) fn mark_loss_without_waiting(&self) {
-        self.witness.set(Word::HasLostWrites, 1);
-        mark_loss(&*self.directory);
-    }
-
     /// Leaves [`LOSS_MARKER_FILE`] for the next opening of the copy, unless it is there already.
     fn create_loss_marker(&self) {
         self.witness.set(Word::HasLostWrites, 1);

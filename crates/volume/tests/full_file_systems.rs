@@ -10,8 +10,10 @@ use std::process::Command;
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tidewater_ownership::Provisioning;
-use tidewater_volume::storage::{Directory, LocalDirectory, Reserve, WithReserve, is_out_of_space};
+use tidewater_ownership::{DurableEpochs, Epoch, Provisioning};
+use tidewater_volume::storage::{
+    Directory, LocalDirectory, Reserve, WithReserve, cache_under, is_out_of_space,
+};
 use tidewater_volume::{Migration, Staged, Volume, WriteOp};
 
 const MIB: u64 = 1 << 20;
@@ -71,6 +73,21 @@ impl Drive {
     /// Makes an image of 64 MiB that shares all of its blocks.
     fn clone_image(&self) {
         self.run("yes | head -c 64M > template && sync template && cp --reflink template image");
+    }
+
+    /// Fails a flush for another file, after the journal has taken every change so far.
+    fn fail_flush(&self) {
+        self.run("sync -f .");
+        let cache = cache_under(&fs::File::open(self.path()).unwrap()).unwrap();
+        (cache.flush(|| Err(io::Error::other("the drive has failed")))).unwrap_err();
+    }
+
+    /// Mounts the file system anew. Every volume on it must have been dropped.
+    fn replay(mut self) -> Self {
+        self.reserve = Arc::default();
+        let script = "device=$(findmnt -no SOURCE mounted) && exec 3< $device && umount mounted && mount $device mounted";
+        run(self.root.path(), script).unwrap();
+        self
     }
 
     /// Takes all the free space, as another program would.
@@ -345,14 +362,78 @@ fn a_failed_flush_puts_back_the_shared_blocks_that_were_not_synced() {
     volume.flush().unwrap();
     overwrite(8 * MIB + 512, 8192);
 
-    let other = drive.directory().create(Path::new("other")).unwrap();
-    let cache = other.unsynced_writes().unwrap().cache();
-    (cache.flush(|| Err(io::Error::other("the drive has failed")))).unwrap_err();
+    drive.fail_flush();
     drop(volume);
+    let drive = drive.replay();
 
     let volume = Volume::open(drive.directory()).unwrap().unwrap();
     let expected = [vec![7; 8 << 20], b"y\n".repeat(1 << 19)].concat();
     assert!(volume.image().read(0..9 * MIB).unwrap() == expected);
+}
+
+/// To drop a volume is to kill it.
+#[test]
+fn a_failed_flush_undoes_only_the_unsynced_writes_to_holes() {
+    for steps in [
+        "kill fail close",
+        "fail close",
+        "fail kill",
+        "fail close thick",
+        "fail kill replica",
+    ] {
+        let Some(drive) = Drive::new("mkfs.ext4", 64) else {
+            return;
+        };
+        let open = |drive: &Drive| Volume::open(drive.directory()).map(|it| Arc::new(it.unwrap()));
+        let mut volume = drive.owner(MIB, false);
+        let is_owner = !steps.ends_with("replica");
+        if is_owner {
+            let (won, asked) = (Epoch(1), Epoch(1));
+            (volume.persist_epochs(DurableEpochs {
+                won,
+                asked,
+                ..DurableEpochs::default()
+            }))
+            .unwrap();
+        }
+        volume.image().set_thick(steps.ends_with("thick"));
+        volume.provision().unwrap();
+        let write = |sector: u64, value| {
+            let (offset, data) = (sector * 512, vec![value; 512].into());
+            (volume.write_blocking(&WriteOp::Data { offset, data })).unwrap();
+        };
+        write(0, 1);
+        volume.flush().unwrap();
+        for sector in [1, 1024, 1025] {
+            write(sector, 2);
+        }
+
+        if steps.starts_with("kill") {
+            drop(volume);
+            volume = open(&drive).unwrap();
+        }
+        drive.fail_flush();
+        volume.image().read(512 << 10..513 << 10).unwrap_err();
+        if steps.contains("close") {
+            volume.close().unwrap_err();
+        }
+        drop(volume);
+        open(&drive).unwrap_err();
+        let drive = drive.replay();
+        let volume = open(&drive).unwrap();
+
+        let first = |sector: u64| {
+            volume
+                .image()
+                .read(sector * 512..sector * 512 + 512)
+                .unwrap()[0]
+        };
+        assert_eq!([0, 1, 1024, 1025].map(first), [1, 2, 0, 0], "{steps}");
+        assert_eq!(volume.lost_writes(), is_owner, "{steps}");
+        let is_thick = volume.image().allocated_bytes() == MIB;
+        assert_eq!(is_thick, steps.ends_with("thick"), "{steps}");
+        Volume::erase_identity(&*drive.directory()).unwrap();
+    }
 }
 
 /// Makes a thick owner of 8 MiB, with data in its first half.

@@ -143,14 +143,7 @@ pub(crate) fn other_copies(
 /// Carries out [`Action::Persist`].
 pub(crate) fn persist(volume: &Volume, epochs: DurableEpochs) -> io::Result<()> {
     if epochs.won == Epoch::UNINITIALIZED && epochs.fence > volume.epochs().fence {
-        // Each file reports an earlier failure of the drive once, and the agent tries again.
-        while let Err(error) = volume.replica().reset_to_last_point() {
-            let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
-            let is_earlier = matches!(cause, Some(tidewater_volume::VolumeError::DriveFailedFlush));
-            if !is_earlier || volume.image().failure().is_some() {
-                return Err(error);
-            }
-        }
+        volume.replica().reset_to_last_point()?;
     }
     volume.persist_epochs(epochs)
 }

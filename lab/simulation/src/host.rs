@@ -236,15 +236,7 @@ impl Host {
     /// Opens a snapshot reader of the standby's recovery point, and checks that it sees the disk as
     /// it was at that point.
     pub(crate) fn open_snapshot(&mut self, guest: &Guest, pinned_bytes_max: u64) {
-        // Each file reports an earlier failure of the drive once, at its own next sync.
-        let is_earlier_failure = |error: &io::Error| {
-            let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
-            matches!(cause, Some(tidewater_volume::VolumeError::DriveFailedFlush))
-        };
-        let open = || self.volume.replica().open_snapshot(pinned_bytes_max);
-        let mut attempts = std::iter::repeat_with(open).take(self.disk.list().len());
-        let opened = attempts.find(|opened| !opened.as_ref().is_err_and(is_earlier_failure));
-        let Some(Ok(Some(reader))) = opened else {
+        let Ok(Some(reader)) = self.volume.replica().open_snapshot(pinned_bytes_max) else {
             return;
         };
         let Some(found) = self.read(&reader) else {

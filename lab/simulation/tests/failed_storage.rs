@@ -43,28 +43,18 @@ fn a_guest_cannot_read_from_a_moving_disk_whose_image_failed_to_sync() {
 
 /// The drive may have dropped the first write. Writing the log anew would not bring that back.
 #[test]
-fn a_failed_sync_of_the_log_counts_for_an_image_with_unsynced_writes() {
+fn a_failed_flush_for_another_file_counts_for_an_image_with_unsynced_writes() {
     seeds(0..20, || {
         let mut world = moving();
         world.write(0..8);
         let volume = Arc::clone(world.volume(None));
         volume.apply_staged().unwrap();
         world.write(8..16);
-        world.disk(None).fail_syncs();
-        volume.apply_staged().unwrap_err();
-        world.disk(None).heal();
+        world.disk(None).fail_flush();
 
         assert!(volume.flush().is_err());
         assert!(volume.lost_writes());
     });
-}
-
-/// Fails the sync of a file that belongs to no copy. The caller heals the disk.
-fn fail_a_flush(disk: &Disk, before: impl FnOnce()) {
-    let neighbour = disk.create(Path::new("neighbour")).unwrap();
-    before();
-    disk.fail_syncs();
-    neighbour.sync().unwrap_err();
 }
 
 #[test]
@@ -74,7 +64,8 @@ fn a_failed_flush_of_a_full_drive_is_admitted_after_a_kill() {
         world.write(0..8);
         world.volume(None).apply_staged().unwrap();
         let disk = world.disk(None).clone();
-        fail_a_flush(&disk, || disk.fill());
+        disk.fill();
+        disk.fail_flush();
         disk.crash(Fault::Kill);
         drop(world);
         disk.make_room();
@@ -83,16 +74,19 @@ fn a_failed_flush_of_a_full_drive_is_admitted_after_a_kill() {
     });
 }
 
-/// The change index of an idle disk ends in an empty record that has not been synced.
+/// The drive may have dropped a part of the journal, behind which nothing is durable.
 #[test]
-fn a_failed_flush_costs_a_disk_without_unflushed_writes_no_later_flush() {
+fn a_disk_without_unflushed_writes_confirms_nothing_between_a_failed_flush_and_the_replay() {
     seeds(0..20, || {
         let mut world = moving();
         world.write(0..8);
         assert!(world.flush());
-        fail_a_flush(world.disk(None), || {});
-        world.disk(None).heal();
+        let disk = world.disk(None).clone();
+        disk.fail_flush();
 
+        assert!(!world.flush());
+        assert!(Volume::open(Arc::new(disk)).is_err());
+        world.crash(None, Fault::Kill);
         world.write(8..16);
         assert!(world.flush());
         world.crash(None, Fault::PowerCut);
@@ -100,12 +94,16 @@ fn a_failed_flush_costs_a_disk_without_unflushed_writes_no_later_flush() {
 }
 
 #[test]
-fn a_failed_flush_does_not_fail_the_store_that_replaces_an_unsynced_value() {
-    let disk = Disk::default();
-    let mut slot = Slot::create(&disk, Path::new("value"), &1_u8).unwrap();
-    slot.store_without_sync(&2).unwrap();
-    fail_a_flush(&disk, || {});
-    disk.heal();
+fn a_small_file_can_only_be_read_between_a_failed_flush_and_the_replay() {
+    let (disk, name) = (Disk::default(), Path::new("value"));
+    let mut slot = Slot::create(&disk, name, &1_u8).unwrap();
+    disk.fail_flush();
+    assert_eq!(Slot::<u8>::read(&disk, name).unwrap(), Some(1));
+    assert!(Slot::<u8>::open(&disk, name).is_err());
+    assert!(slot.store(&2).is_err() && disk.sync().is_err());
+
+    disk.restart();
+    let (mut slot, _) = Slot::<u8>::open(&disk, name).unwrap().unwrap();
     slot.store(&3).unwrap();
 }
 
@@ -114,16 +112,10 @@ fn a_failed_flush_does_not_fail_the_store_that_replaces_an_unsynced_value() {
 fn a_failed_sync_of_another_file_keeps_a_destination_from_storing_a_checkpoint() {
     seeds(0..20, || {
         let world = moving();
-        let (volume, disk) = (
-            world.volume(Some(Destination)),
-            world.disk(Some(Destination)),
-        );
+        let volume = world.volume(Some(Destination));
         let data = vec![1; 4096].into();
         (volume.replica().apply(WriteOp::Data { offset: 0, data })).unwrap();
-        let neighbour = disk.create(Path::new("neighbour")).unwrap();
-        disk.fail_syncs();
-        neighbour.sync().unwrap_err();
-        disk.heal();
+        world.disk(Some(Destination)).fail_flush();
 
         let checkpoint = volume.replica().checkpoint().unwrap();
         assert!(volume.replica().save(checkpoint).is_err());

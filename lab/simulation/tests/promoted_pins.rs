@@ -257,7 +257,9 @@ fn one_error_does_not_cost_an_owner_its_cut() {
     for operations in 0..20 {
         let (disk, volume) = owner_about_to_save();
         disk.arm(Fault::Error, operations);
-        (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).ok();
+        // An error in a flush would stop the whole drive.
+        tidewater_simulation::Drives::KeepingCaches
+            .run(|| volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7)));
         disk.heal();
         assert!(check_cut(&volume), "the cut was lost at {operations}");
     }

@@ -439,6 +439,11 @@ fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_g
 
         world.disk(Some(Standby)).arm(Fault::Error, 0);
         assert!(replica.seal_point(point, true).is_err());
+        let disk = world.disk(Some(Standby));
+        if disk.has_failed_flush() {
+            assert!(replica.reset_to_last_point().is_err() && standby.lost_writes());
+            return;
+        }
         replica
             .reset_to_last_point()
             .expect("the disk is sound again");

@@ -9,19 +9,19 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use rustix::fs::{major, minor};
 
-use super::{Flusher, Receipt};
+use super::file::write_out;
+use super::{Flusher, Mounting, Receipt, stops};
 use crate::DriveCache;
+use crate::queue::Helpers;
 
-/// Each file system that this process has used, by its device.
-static KNOWN: Mutex<BTreeMap<u64, FileSystem>> = Mutex::new(BTreeMap::new());
+/// Each file system that this process has used.
+static KNOWN: Mutex<BTreeMap<Mounting, FileSystem>> = Mutex::new(BTreeMap::new());
 
-/// Says of a file system's device and drives whether an earlier process may have left a flush to fail there.
-type Inherited = Box<dyn Fn(u64, &BTreeSet<PathBuf>) -> bool + Send + Sync>;
-static INHERITED: OnceLock<Inherited> = OnceLock::new();
+/// The file systems on which the last process may have left a flush to fail. With `None` that may be any.
+static DOUBTED: OnceLock<Option<BTreeSet<Mounting>>> = OnceLock::new();
 
 struct FileSystem {
     cache: Arc<DriveCache>,
-    drives: BTreeSet<PathBuf>,
     /// Whether a durable write is followed by a flush, because some drive has a cache and no FUA.
     flushes_for_writes: bool,
     has_cache: bool,
@@ -38,48 +38,58 @@ pub(super) struct Drive {
     pub has_cache: bool,
 }
 
-/// Counts a failed flush for each of `devices`, or with `None` for every device. No file may be open yet.
-pub(super) fn inherit_failures(devices: Option<&BTreeSet<u64>>) {
-    let failed = devices.map(|devices| {
-        let drives = BTreeSet::from_iter(devices.iter().flat_map(|device| drives_of(*device)));
-        (devices.clone(), drives)
-    });
-    INHERITED.get_or_init(|| {
-        Box::new(move |device, under| {
-            (failed.as_ref()).is_none_or(|(devices, drives)| {
-                devices.contains(&device) || !drives.is_disjoint(under)
-            })
-        })
-    });
+/// Sets [`DOUBTED`]. No file may be open yet.
+pub(super) fn inherit_doubts(doubted: Option<BTreeSet<Mounting>>) {
+    DOUBTED.get_or_init(|| doubted);
+}
+
+/// Stops the file system `mounting`, and those that have the same drive under them. None of them waits for the others'
+/// flushes, because one volume of a drive can be suspended alone.
+pub(crate) fn stop_drive_of(mounting: Mounting) {
+    // The next process passes over a failure whose own file system is stopped, so that comes last.
+    for it in neighbours_of(mounting).into_iter().chain([mounting]) {
+        let known = KNOWN.lock();
+        stops::add(it);
+        if let Some(system) = known.get(&it) {
+            system.cache.stop();
+        }
+    }
+}
+
+/// Returns the other file systems that have the same drive under them.
+pub(super) fn neighbours_of(mounting: Mounting) -> Vec<Mounting> {
+    let mut all = Mounting::on_block_devices();
+    let Some((_, own)) = all.extract_if(.., |it| it.0 == mounting).next() else {
+        return Vec::new();
+    };
+    let drives = drives_under(&own);
+    all.retain(|(_, entry)| !drives_under(entry).is_disjoint(&drives));
+    all.into_iter().map(|(other, _)| other).collect()
+}
+
+/// Returns the cache under the file system that holds `file`.
+pub fn cache_under(file: &fs::File) -> io::Result<Arc<DriveCache>> {
+    Ok(drive_under(file)?.cache)
 }
 
 /// Returns the drive under the file system that holds `file`.
 pub(super) fn drive_under(file: &fs::File) -> io::Result<Drive> {
-    let device = file.metadata()?.dev();
-    // A device's number is used again after an unmount, so this is not remembered.
-    let is_in_memory = major(device) == 0
-        && rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC);
+    let (device, mounting) = (file.metadata()?.dev(), Mounting::of(file)?);
+    let is_in_memory = mounting.is_in_memory();
     let mut known = KNOWN.lock();
-    if !known.contains_key(&device) {
+    let system = known.entry(mounting).or_insert_with(|| {
         let drives = drives_of(device);
-        let system = FileSystem {
-            cache: Arc::default(),
+        // The record of the previous release names devices.
+        let has_it = |all: &BTreeSet<_>| all.contains(&mounting) || all.contains(&Mounting(device));
+        let is_doubted = (DOUBTED.get()).is_some_and(|it| it.as_ref().is_none_or(has_it));
+        let is_stopped = stops::is_stopped(mounting);
+        FileSystem {
+            cache: DriveCache::of(mounting, is_stopped, is_doubted && !is_in_memory).into(),
             flushes_for_writes: drives.is_empty() || !drives.iter().all(|it| writes_through(it)),
             has_cache: drives.is_empty() || !drives.iter().all(|it| has_no_cache(it)),
-            drives,
-        };
-        if !is_in_memory && INHERITED.get().is_some_and(|it| it(device, &system.drives)) {
-            system.cache.note_failure();
         }
-        for other in known.values() {
-            if !other.drives.is_disjoint(&system.drives) {
-                system.cache.share_with(&other.cache);
-            }
-        }
-        known.insert(device, system);
-    }
-    let system = &known[&device];
-    let flusher = Flusher::new(device, !is_in_memory);
+    });
+    let flusher = Flusher::new(mounting);
     Ok(Drive {
         cache: Arc::clone(&system.cache),
         records_writes: system.flushes_for_writes && flusher.is_recording(),
@@ -128,11 +138,17 @@ fn drives_under(entry: &Path) -> BTreeSet<PathBuf> {
 }
 
 /// Syncs a file or a directory that is not opened through a [`LocalDirectory`](super::LocalDirectory),
-/// so that the other files on its drive learn of a failure.
+/// so that a failure stops its drive.
 pub fn sync_plain(file: &fs::File) -> io::Result<()> {
     let Drive { cache, flusher, .. } = drive_under(file)?;
     let mut receipt = Receipt::default();
-    cache.flush(|| flusher.sync(file, false, &mut receipt))
+    cache.check().and_then(|()| write_out(file))?;
+    let flush = || flusher.sync(file, false, &mut receipt);
+    // A helper must wait for nothing but the kernel, so whoever has given it the work confirms that.
+    match Helpers::is_this_thread() {
+        true => cache.flush_unconfirmed(flush),
+        false => cache.flush(flush),
+    }
 }
 
 #[cfg(test)]

@@ -19,6 +19,7 @@ use tidewater_ownership::DiskId;
 
 use super::direct::Direct;
 use super::{Flusher, Receipt, drives, extent_map, imported};
+use crate::error::VolumeError;
 use crate::queue::{
     self, Attempt, Direction, Helpers, Transfer, block_on, read_all, unblock, write_all,
 };
@@ -26,7 +27,7 @@ use crate::range_lock::Access;
 use crate::units::{ByteRange, in_memory, pieces, within};
 use crate::write_op::WriteOp;
 use crate::{
-    Completion, Directory, File, Operation, UnsyncedWrites, Witness, data_in, is_out_of_space,
+    Completion, Directory, DriveCache, File, Operation, Witness, data_in, is_out_of_space,
 };
 
 /// From this size on, an image on ext4 allocates the blocks of isolated writes itself.
@@ -46,7 +47,7 @@ pub(super) struct LocalFile {
     is_huge_on_ext4: OnceLock<bool>,
     /// Set once a write has failed that was synced too. The kernel tells no later sync of that.
     has_failed_sync: AtomicBool,
-    unsynced: Arc<UnsyncedWrites>,
+    cache: Arc<DriveCache>,
     flusher: Flusher,
     records_writes: bool,
     has_drive_cache: bool,
@@ -57,7 +58,7 @@ impl LocalFile {
     pub(super) fn new(file: fs::File) -> io::Result<Self> {
         let drive = drives::drive_under(&file)?;
         Ok(Self {
-            unsynced: UnsyncedWrites::new(drive.cache),
+            cache: drive.cache,
             flusher: drive.flusher,
             records_writes: drive.records_writes,
             has_drive_cache: drive.has_cache,
@@ -122,12 +123,8 @@ impl LocalFile {
             let needs_sync = transfer.listed.as_ref().is_some_and(|it| it.needs_sync)
                 || (durably && self.hole_map().is_some());
             let is_synced = transfer.is_synced();
-            let cache = self.unsynced.cache();
-            let failures = cache.failures();
-            match is_synced {
-                true => transfer.flush = Some(cache.begin_flush()),
-                false => transfer.write = Some(self.unsynced.begin_write()),
-            }
+            self.cache.check()?;
+            transfer.flush = is_synced.then(|| self.cache.begin_flush());
             // Without direct I/O no image has unsynced writes that a flush could cost it.
             transfer.flusher =
                 (is_synced && self.records_writes && direct.is_direct).then_some(self.flusher);
@@ -138,7 +135,7 @@ impl LocalFile {
             };
             // Without FUA the drive takes a write and then a flush, and another may fail in between.
             if is_synced && let Ok(nothing) = result {
-                result = cache.confirm(failures).await.map(|()| nothing);
+                result = self.cache.confirm().await.map(|()| nothing);
             }
             if is_synced && result.as_ref().is_err_and(|error| !is_out_of_space(error)) {
                 self.has_failed_sync.store(true, Ordering::Release);
@@ -184,15 +181,15 @@ impl LocalFile {
         if !self.flusher.is_recording() || self.has_failed_sync.load(Ordering::Acquire) {
             return unblock(move || self.sync()).await;
         }
-        self.covering_new_blocks(self.unsynced.cover_with(self.flush()))
-            .await
+        self.covering_new_blocks(self.flush()).await
     }
 
-    /// Syncs the file, and tells only the drive's cache of that.
+    /// Syncs the file, and leaves its list of new blocks as it is.
     async fn flush(&self) -> io::Result<()> {
+        self.cache.check()?;
         let helpers = self.direct()?.helpers;
         let mut transfer = Transfer::new(&self.plain, 0, Direction::Sync, None);
-        transfer.flush = Some(self.unsynced.cache().begin_flush());
+        transfer.flush = Some(self.cache.begin_flush());
         transfer.flusher = Some(self.flusher);
         match self.flusher.is_recording() {
             true => queue::run(transfer, helpers).await.map(drop),
@@ -201,7 +198,8 @@ impl LocalFile {
                     .run(|| transfer.run_with_plain_calls().map(drop))
                     .await
             }
-        }
+        }?;
+        self.cache.confirm().await
     }
 
     fn is_huge_on_ext4(&self) -> bool {
@@ -233,7 +231,10 @@ impl LocalFile {
     fn write_out_and_flush(&self, data_only: bool) -> io::Result<()> {
         let mut receipt = Receipt::default();
         let flush = || self.flusher.sync(&self.plain, data_only, &mut receipt);
-        let sync = async { self.unsynced.sync(|| write_out(&self.plain), flush) };
+        let sync = async {
+            self.cache.check().and_then(|()| write_out(&self.plain))?;
+            self.cache.flush(flush)
+        };
         block_on(self.covering_new_blocks(sync))
     }
 
@@ -245,7 +246,7 @@ impl LocalFile {
     }
 
     fn zero_locked(&self, bytes: ByteRange, mode: FallocateFlags) -> io::Result<()> {
-        let _write = self.unsynced.begin_write();
+        self.cache.check()?;
         let flags = mode | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start) {
             Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
@@ -273,7 +274,7 @@ impl LocalFile {
                     let mut receipt = Receipt::default();
                     let flush =
                         || (self.flusher).write(file, &[zeroes], offset, &mut receipt, write);
-                    self.unsynced.cache().flush(flush)?;
+                    self.cache.flush(flush)?;
                 }
             }
         }
@@ -283,7 +284,7 @@ impl LocalFile {
 
 /// Hands the file's dirty pages to the drive, and waits for that. It flushes nothing, so a bad
 /// sector fails here without alarming other files, and their syncs need not wait for this part.
-pub(super) fn write_out(file: &fs::File) -> io::Result<()> {
+pub(crate) fn write_out(file: &fs::File) -> io::Result<()> {
     let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
         | libc::SYNC_FILE_RANGE_WRITE
         | libc::SYNC_FILE_RANGE_WAIT_AFTER;
@@ -328,7 +329,7 @@ impl File for LocalFile {
         if self.is_huge_on_ext4() {
             self.allocate_if_isolated(bytes);
         }
-        let _write = self.unsynced.begin_write();
+        self.cache.check()?;
         write_all(&self.plain, parts, offset, false)
     }
 
@@ -341,6 +342,7 @@ impl File for LocalFile {
     }
 
     fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
+        self.cache.check()?;
         let length = bytes.end - bytes.start;
         Ok(rustix::io::retry_on_intr(|| {
             rustix::fs::fallocate(&self.plain, FallocateFlags::KEEP_SIZE, bytes.start, length)
@@ -355,8 +357,7 @@ impl File for LocalFile {
             src_length: bytes.end - bytes.start,
             dest_offset: bytes.start,
         };
-        // The blocks may hold writes that only the drive's cache has.
-        let _write = self.unsynced.begin_write();
+        self.cache.check()?;
         // SAFETY: both descriptors are open, and the call only reads `range`.
         let result = match unsafe {
             libc::ioctl(self.plain.as_raw_fd(), libc::FICLONERANGE, &raw const range)
@@ -411,13 +412,13 @@ impl File for LocalFile {
 
     fn sync(&self) -> io::Result<()> {
         if self.has_failed_sync.load(Ordering::Acquire) {
-            return Err(io::Error::other("the sync of an earlier write failed"));
+            return Err(VolumeError::EarlierSyncFailed.into());
         }
         self.write_out_and_flush(true)
     }
 
-    fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
-        Some(&self.unsynced)
+    fn drive_cache(&self) -> Option<&Arc<DriveCache>> {
+        Some(&self.cache)
     }
 
     fn length(&self) -> io::Result<u64> {
@@ -425,6 +426,7 @@ impl File for LocalFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
+        self.cache.check()?;
         self.plain.set_len(length)
     }
 

@@ -6,13 +6,13 @@
 //! that file lasts until a reboot, after which unflushed writes count as lost anyway.
 //!
 //! Where there is no such ring, the file only has a mark for as long as the flush runs. A mark that is left
-//! counts as a failure.
+//! puts its file system in doubt.
 //!
 //! The file consists of *slots* of two pages. A slot is empty, a table of marks, or a ring:
 //!
 //! ```text
 //! first page:  the ring's counters and its completion, or the marks
-//! second page: the ring's request | at HEADER: kind, device, and where the kernel keeps the counters
+//! second page: the ring's request | at HEADER: kind, mounting, and where the kernel keeps the counters
 //! ```
 
 use std::collections::BTreeSet;
@@ -28,20 +28,20 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
-use super::drives;
 use super::shared_memory::{DIRECTORY, name_for, open_own, remove_unused};
-use crate::is_out_of_space;
+use super::{Mounting, drives, stopped_file_systems};
+use crate::drive_cache::is_failed_flush;
 use crate::units::in_memory;
 
 const PREFIX: &str = "tidewater-flushes-";
 
-/// Where a slot's header is in its second page. It has eight bytes each for the kind and the device, and
+/// Where a slot's header is in its second page. It has eight bytes each for the kind and the mounting, and
 /// then for each field of [`Places`].
 const HEADER: usize = 512;
 const RING: u64 = 1;
 const MARKS: u64 = 2;
 
-/// How long a killed process's durable write is waited for, before it counts as failed. A sync has ended
+/// How long a killed process's durable write is waited for, before its result counts as unknown. A sync has ended
 /// by the time that its process is gone. The value is a judgement.
 const UNFINISHED_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -56,26 +56,34 @@ const FSYNC_DATASYNC: u32 = 1;
 /// It holds `None` if the file could not be opened.
 static RECORD: OnceLock<Option<Record>> = OnceLock::new();
 
-/// Records this process's flushes from now on, and counts those that failed in the last process that had
-/// the data directory `data`. Call this once that directory is locked, and before any copy is opened.
-pub fn record_flushes(data: &Path) {
+/// Records this process's flushes from now on, and stops the drives that failed one for the last process that had the
+/// data directory `data`. Returns the file systems on which that has left a flush without a result. Call this once
+/// that directory is locked, and before any copy is opened.
+pub fn record_flushes(data: &Path) -> BTreeSet<Mounting> {
+    let (stopped, mut doubted) = (stopped_file_systems(), BTreeSet::new());
     RECORD.get_or_init(|| {
         let opened = name_for(PREFIX, data).and_then(|name| Record::open(Path::new(DIRECTORY), &name));
         match opened {
-            Ok((record, failed)) => {
-                if !failed.is_empty() {
-                    tracing::error!("a drive may have failed a flush as the last agent died");
+            Ok((record, found)) => {
+                for failed in found.failed.difference(&stopped).filter(|it| !it.has_ended()) {
+                    tracing::error!("a sync failed as the last agent died, so its drive is stopped");
+                    drives::stop_drive_of(*failed);
                 }
-                drives::inherit_failures(Some(&failed));
+                for it in found.unknown.iter().filter(|it| !it.has_ended()) {
+                    tracing::error!("a drive may have failed a flush as the last agent died");
+                    doubted.extend(drives::neighbours_of(*it).into_iter().chain([*it]));
+                }
+                drives::inherit_doubts(Some(&doubted | &found.failed));
                 Some(record)
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot use {DIRECTORY}, so every crash counts as a power cut");
-                drives::inherit_failures(None);
+                drives::inherit_doubts(None);
                 None
             }
         }
     });
+    doubted
 }
 
 /// Erases the last process's failures. Call this once every copy has been opened, and has so stored its loss.
@@ -97,7 +105,7 @@ fn page_bytes() -> usize {
 pub(crate) struct Flusher {
     /// It is `None` for a file system that has no drive, or in a process that records nothing.
     record: Option<&'static Record>,
-    device: u64,
+    mounting: Mounting,
 }
 
 /// Keeps a flush's result in the record. Drop it once a failure has been acted on.
@@ -111,9 +119,10 @@ enum Held {
 }
 
 impl Flusher {
-    pub(super) fn new(device: u64, has_drive: bool) -> Self {
-        let record = RECORD.get().and_then(Option::as_ref).filter(|_| has_drive);
-        Self { record, device }
+    pub(super) fn new(mounting: Mounting) -> Self {
+        let record = RECORD.get().and_then(Option::as_ref);
+        let record = record.filter(|_| !mounting.is_in_memory());
+        Self { record, mounting }
     }
 
     pub(super) fn is_recording(self) -> bool {
@@ -172,9 +181,9 @@ impl Flusher {
         let request = Request::durable_write(file, vectors, offset);
         Receipt(
             self.record
-                .map(|record| match record.start(self.device, request) {
+                .map(|record| match record.start(self.mounting, request) {
                     Some(ring) => Held::Ring(record, ring),
-                    None => Held::Mark(record.mark(self.device)),
+                    None => Held::Mark(record.mark(self.mounting)),
                 }),
         )
     }
@@ -182,7 +191,7 @@ impl Flusher {
     /// Starts a sync of the data of `file`, unless the receipt has no [`Receipt::descriptor`].
     pub(crate) fn start_sync(self, file: &fs::File) -> Receipt {
         let start = |record: &'static Record| {
-            let ring = record.start(self.device, Request::sync(file, true))?;
+            let ring = record.start(self.mounting, Request::sync(file, true))?;
             Some(Held::Ring(record, ring))
         };
         Receipt(self.record.and_then(start))
@@ -198,7 +207,7 @@ impl Flusher {
         let Some(record) = self.record else {
             return plainly();
         };
-        if let Some(ring) = record.start(self.device, request) {
+        if let Some(ring) = record.start(self.mounting, request) {
             let result = ring.result();
             receipt.0 = Some(Held::Ring(record, ring));
             if usize::try_from(result) == Ok(bytes) {
@@ -207,7 +216,7 @@ impl Flusher {
                 return Err(io::Error::from_raw_os_error(-result));
             }
         }
-        *receipt = Receipt(Some(Held::Mark(record.mark(self.device))));
+        *receipt = Receipt(Some(Held::Mark(record.mark(self.mounting))));
         plainly()
     }
 }
@@ -255,7 +264,7 @@ struct Record {
     file: fs::File,
     /// How much of the file an earlier process has left.
     earlier_bytes: u64,
-    /// The device of each flush that is running without a ring, plus one.
+    /// The mounting of each flush that is running without a ring, plus one.
     marks: &'static [AtomicU64],
     idle: Mutex<Vec<Ring>>,
     /// The offset of the next new slot, and a slot whose ring could not be made.
@@ -266,8 +275,8 @@ struct Record {
 type Slot = &'static [AtomicU64];
 
 impl Record {
-    /// Opens or makes the file, and returns the devices whose flushes have failed according to it.
-    fn open(directory: &Path, name: &str) -> io::Result<(Self, BTreeSet<u64>)> {
+    /// Opens or makes the file, and returns what the last process has left in it.
+    fn open(directory: &Path, name: &str) -> io::Result<(Self, Findings)> {
         let file = loop {
             let file = open_own(&directory.join(name), true)?;
             file.lock()?;
@@ -281,7 +290,7 @@ impl Record {
             std::thread::sleep(Duration::from_millis(5));
             found = Findings::in_file(&file)?;
         }
-        if found.failed.is_empty() {
+        if found.is_empty() {
             file.set_len(0)?;
         }
         let slot_bytes = 2 * page_bytes() as u64;
@@ -290,7 +299,7 @@ impl Record {
         header[HEADER / 8].store(MARKS, SeqCst);
         // A missing file says the same as that of a process which has ended without a failure.
         remove_unused(directory, PREFIX, |_, file| {
-            Ok(Findings::in_file(file)?.failed.is_empty())
+            Ok(Findings::in_file(file)?.is_empty())
         });
         let record = Self {
             file,
@@ -299,7 +308,7 @@ impl Record {
             idle: Mutex::default(),
             spare: Mutex::new((earlier_bytes + slot_bytes, None)),
         };
-        Ok((record, found.failed))
+        Ok((record, found))
     }
 
     fn forget_earlier(&self) -> io::Result<()> {
@@ -311,8 +320,9 @@ impl Record {
     }
 
     /// Submits `request` to a ring of its own, unless the kernel offers none.
-    fn start(&self, device: u64, request: Request) -> Option<Ring> {
-        self.take_ring().filter(|ring| ring.submit(device, request))
+    fn start(&self, mounting: Mounting, request: Request) -> Option<Ring> {
+        self.take_ring()
+            .filter(|ring| ring.submit(mounting, request))
     }
 
     fn take_ring(&self) -> Option<Ring> {
@@ -329,8 +339,11 @@ impl Record {
         Some(ring)
     }
 
-    fn mark(&self, device: u64) -> &'static AtomicU64 {
-        let take = |mark: &&AtomicU64| mark.compare_exchange(0, device + 1, SeqCst, SeqCst).is_ok();
+    fn mark(&self, mounting: Mounting) -> &'static AtomicU64 {
+        let take = |mark: &&AtomicU64| {
+            mark.compare_exchange(0, mounting.0 + 1, SeqCst, SeqCst)
+                .is_ok()
+        };
         loop {
             match self.marks.iter().find(take) {
                 Some(mark) => return mark,
@@ -358,15 +371,20 @@ fn map_slot(file: &fs::File, offset: u64) -> io::Result<Slot> {
 }
 
 /// What the file of a dead process says.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 struct Findings {
-    /// The devices whose flushes have failed or have no result.
-    failed: BTreeSet<u64>,
+    /// The file systems on which a flush has failed, and those on which one has no result.
+    failed: BTreeSet<Mounting>,
+    unknown: BTreeSet<Mounting>,
     /// Whether the kernel may yet supply a result.
     has_unfinished: bool,
 }
 
 impl Findings {
+    fn is_empty(&self) -> bool {
+        self.failed.is_empty() && self.unknown.is_empty()
+    }
+
     fn in_file(file: &fs::File) -> io::Result<Self> {
         let mut found = Self::default();
         let mut slot = vec![0; 2 * page_bytes()];
@@ -386,17 +404,18 @@ impl Findings {
         match &numbers(&second[HEADER..])[..] {
             [MARKS, ..] => {
                 let marks = numbers(page).into_iter();
-                (self.failed).extend(marks.filter_map(|mark| mark.checked_sub(1)));
+                (self.unknown).extend(marks.filter_map(|mark| mark.checked_sub(1).map(Mounting)));
             }
-            [RING, device, accepted, completed, taken, result, ..] => {
+            [RING, mounting, accepted, completed, taken, result, ..] => {
                 let is_unfinished = word(accepted)? != word(completed)?;
                 let result = i32::from_ne_bytes(word(result)?);
                 let has_failed = word(taken)? != word(completed)?
                     && result < 0
                     && !was_called_off(result)
-                    && !is_out_of_space(&io::Error::from_raw_os_error(-result));
+                    && is_failed_flush(&io::Error::from_raw_os_error(-result));
                 self.has_unfinished |= is_unfinished;
-                (self.failed).extend((is_unfinished || has_failed).then_some(device));
+                (self.unknown).extend(is_unfinished.then_some(Mounting(*mounting)));
+                (self.failed).extend(has_failed.then_some(Mounting(*mounting)));
             }
             _ => {}
         }
@@ -533,9 +552,9 @@ impl Ring {
     }
 
     /// Starts `request`. Returns `false` if the kernel has not accepted it, and the ring must then be dropped.
-    fn submit(&self, device: u64, request: Request) -> bool {
+    fn submit(&self, mounting: Mounting, request: Request) -> bool {
         let second = &self.slot[page_bytes() / 8..];
-        second[HEADER / 8 + 1].store(device, SeqCst);
+        second[HEADER / 8 + 1].store(mounting.0, SeqCst);
         // SAFETY: a request has 64 bytes, of which none is padding.
         let request: [u64; 8] = unsafe { std::mem::transmute(request) };
         for (field, value) in second.iter().zip(request) {
@@ -574,16 +593,16 @@ mod tests {
 
     use super::*;
 
-    const DEVICE: u64 = 7;
+    const MOUNTING: Mounting = Mounting(7);
 
     /// Runs `process` with a new record, and returns what the next process would find in it.
-    fn left_by(process: impl FnOnce(Flusher)) -> Vec<u64> {
+    fn left_by(process: impl FnOnce(Flusher)) -> Findings {
         let directory = tempfile::tempdir_in(DIRECTORY).unwrap();
         let (record, _) = Record::open(directory.path(), "record").unwrap();
         let record = Box::leak(Box::new(record));
         process(Flusher {
             record: Some(record),
-            device: DEVICE,
+            mounting: MOUNTING,
         });
         record.file.unlock().unwrap();
         // A second kill, before the copies have been opened, must not hide the failure.
@@ -592,26 +611,28 @@ mod tests {
         let (next, again) = Record::open(directory.path(), "record").unwrap();
         assert_eq!(again, failed);
         next.forget_earlier().unwrap();
-        assert!(Findings::in_file(&next.file).unwrap().failed.is_empty());
-        Vec::from_iter(failed)
+        assert!(Findings::in_file(&next.file).unwrap().is_empty());
+        failed
     }
 
-    /// Syncs something that cannot be synced.
+    /// Makes a durable write to something that cannot be written.
     fn fail(flusher: Flusher) -> Receipt {
         let mut receipt = Receipt::default();
         let file = fs::File::open("/dev/null").unwrap();
-        flusher.sync(&file, true, &mut receipt).unwrap_err();
+        let plainly = || file.write_all_at(b"a", 0);
+        (flusher.write(&file, &[b"a"], 0, &mut receipt, plainly)).unwrap_err();
         receipt
     }
 
     #[test]
     fn the_next_process_finds_a_failure_unless_it_was_acted_on() {
-        assert_eq!(left_by(|it| std::mem::forget(fail(it))), [DEVICE]);
+        let found = left_by(|it| std::mem::forget(fail(it)));
+        assert_eq!(&found.failed | &found.unknown, [MOUNTING].into());
         assert!(left_by(|it| drop(fail(it))).is_empty());
     }
 
     #[test]
-    fn a_flush_that_has_succeeded_counts_as_failed_only_if_it_had_no_ring() {
+    fn a_flush_that_has_succeeded_leaves_a_doubt_only_if_it_had_no_ring() {
         let file = tempfile::tempfile().unwrap();
         let mut has_ring = false;
         let failed = left_by(|flusher| {
@@ -623,12 +644,13 @@ mod tests {
             std::mem::forget(receipt);
         });
         assert_eq!(io::read_to_string(&file).unwrap(), "\0abc");
-        assert_eq!(failed.is_empty(), has_ring);
+        assert!(failed.failed.is_empty());
+        assert_eq!(failed.unknown.is_empty(), has_ring);
     }
 
     /// The record belongs to a whole process, so this test runs itself again for each of its steps.
     #[test]
-    fn a_copy_admits_a_loss_if_its_process_died_before_it_could_act_on_a_failed_sync() {
+    fn a_copy_admits_a_loss_if_its_process_died_during_a_sync_that_has_no_result() {
         if let (Ok(step), Some(data)) = (std::env::var("STEP"), std::env::var_os("STEP_DATA")) {
             return take_step(&step, Path::new(&data));
         }
@@ -645,8 +667,8 @@ mod tests {
     fn take_step(step: &str, data: &Path) {
         // The volume links its own build of this crate, and only one of the two can keep the record.
         match step {
-            "fail" => record_flushes(data),
-            _ => storage::record_flushes(data),
+            "fail" => drop(record_flushes(data)),
+            _ => drop(storage::record_flushes(data)),
         }
         let directory = Arc::new(LocalDirectory(data.to_owned()));
         let drive = drives::drive_under(&fs::File::open(data).unwrap()).unwrap();
@@ -674,16 +696,16 @@ mod tests {
         let volume = Volume::open(directory).unwrap().unwrap();
         assert_eq!(volume.lost_writes(), step == "open");
         match step {
-            "fail" => std::mem::forget(fail(drive.flusher)),
+            "fail" => _ = drive.flusher.record.unwrap().mark(drive.flusher.mounting),
             _ => storage::forget_earlier_flushes(),
         }
     }
 
     #[test]
-    fn a_mark_that_is_left_counts_as_a_failure() {
+    fn a_mark_that_is_left_puts_its_file_system_in_doubt() {
         let mark = |flusher: Flusher| {
-            flusher.record.unwrap().mark(DEVICE);
+            flusher.record.unwrap().mark(MOUNTING);
         };
-        assert_eq!(left_by(mark), [DEVICE]);
+        assert_eq!(left_by(mark).unknown, [MOUNTING].into());
     }
 }

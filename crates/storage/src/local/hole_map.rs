@@ -36,7 +36,6 @@ use super::file::write_out;
 use super::new_blocks::{Former, NewBlocks};
 use super::{Receipt, drives};
 use crate::data_hash::data_hash;
-use crate::error::VolumeError;
 use crate::queue::read_all;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory};
 use crate::{Directory, File, is_media_error, is_out_of_space, set_log_aside_if_bad};
@@ -81,8 +80,6 @@ struct Contents {
     /// Set once an edit has failed, after which the file must go.
     is_broken: bool,
     is_gone: bool,
-    /// The file then stays, because this is the very fault that it is there for.
-    has_failed_flush: bool,
 }
 
 impl HoleMap {
@@ -310,10 +307,10 @@ impl HoleMap {
     fn commit(&self) -> io::Result<()> {
         let wanted = self.contents.lock().edits;
         let mut synced = self.synced.lock();
+        // The file then stays, because this is the very fault that it is there for.
+        self.drive.cache.check()?;
         let mut contents = self.contents.lock();
-        if contents.has_failed_flush {
-            return Err(VolumeError::DriveFailedFlush.into());
-        } else if contents.is_broken {
+        if contents.is_broken {
             let error = io::Error::other("an earlier write has failed");
             return self.give_up(&mut contents, &error);
         } else if *synced >= wanted {
@@ -325,15 +322,14 @@ impl HoleMap {
             return self.give_up(&mut self.contents.lock(), &error);
         }
         let mut receipt = Receipt::default();
-        match (self.drive.cache).flush(|| self.drive.flusher.sync(&self.file, true, &mut receipt)) {
+        match (self.drive.cache)
+            .flush_unconfirmed(|| self.drive.flusher.sync(&self.file, true, &mut receipt))
+        {
             Ok(()) => *synced = edits,
             Err(error) if is_out_of_space(&error) => {
                 self.give_up(&mut self.contents.lock(), &error)?;
             }
-            Err(error) => {
-                self.contents.lock().has_failed_flush = true;
-                return Err(error);
-            }
+            Err(error) => return Err(error),
         }
         Ok(())
     }
@@ -341,6 +337,7 @@ impl HoleMap {
     /// Durably removes a map that may have marks which can no longer be cleared.
     fn give_up(&self, contents: &mut Contents, error: &io::Error) -> io::Result<()> {
         contents.is_broken = true;
+        self.drive.cache.check()?;
         if !contents.is_gone {
             tracing::warn!(%error, "cannot keep the map of holes, so each write to one will be synced");
             let name = Path::new(HOLE_MAP_FILE);

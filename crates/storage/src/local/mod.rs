@@ -12,6 +12,7 @@ mod mounts;
 mod new_blocks;
 mod shared_memory;
 mod spares;
+mod stops;
 mod unsynced_blocks;
 mod work;
 
@@ -24,15 +25,19 @@ use std::sync::Arc;
 
 use rustix::fs::{AtFlags, StatxFlags};
 
-pub use self::drives::sync_plain;
+pub(crate) use self::drives::stop_drive_of;
+pub use self::drives::{cache_under, sync_plain};
 use self::file::LocalFile;
+pub(crate) use self::file::write_out;
 pub(crate) use self::flush_record::{Flusher, Receipt};
 pub use self::flush_record::{forget_earlier_flushes, record_flushes};
 pub use self::hole_map::HOLE_MAP_FILE;
 pub use self::imported::{ImportedFile, OtherUsers};
+pub use self::mounts::Mounting;
 pub(crate) use self::new_blocks::ListedWrite;
 pub use self::shared_memory::remove_orphaned_memory;
 pub(crate) use self::spares::{SPARE_BYTES, Spares};
+pub use self::stops::stopped_file_systems;
 pub use self::work::{DriveWork, WorkCounter};
 use super::{Allocation, Directory, File, Metadata};
 
@@ -44,6 +49,14 @@ const ZFS_MAGIC: rustix::fs::FsWord = 0x2fc1_2fc1;
 pub struct LocalDirectory(pub PathBuf);
 
 impl LocalDirectory {
+    /// Fails on a stopped drive, where each change brings the file system closer to reusing its journal.
+    fn expect_running(&self) -> io::Result<()> {
+        match stops::is_any_stopped().then(|| fs::File::open(&self.0)) {
+            Some(Ok(directory)) => cache_under(&directory)?.check(),
+            Some(Err(_)) | None => Ok(()),
+        }
+    }
+
     /// Whether the file `name` can be read and written past the page cache.
     pub fn has_direct_io(&self, name: &Path) -> io::Result<bool> {
         let file = fs::File::open(self.0.join(name))?;
@@ -86,10 +99,12 @@ impl Directory for LocalDirectory {
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.expect_running()?;
         fs::rename(self.0.join(from), self.0.join(to))
     }
 
     fn remove(&self, name: &Path) -> io::Result<()> {
+        self.expect_running()?;
         match fs::remove_file(self.0.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,

@@ -7,10 +7,11 @@
 use std::fs;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{AtFlags, CWD, FsWord, StatxFlags};
+use serde::{Deserialize, Serialize};
 
 use super::{LocalDirectory, drives, probe};
 use crate::{IDENTITY_FILE, Memory, Piece};
@@ -19,6 +20,70 @@ use crate::{IDENTITY_FILE, Memory, Piece};
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 /// `BTRFS_IOC_FS_INFO`, whose answer has 1,024 bytes.
 const BTRFS_INFO: u32 = 0x8400_941f;
+
+/// Has a directory for each type of file system, with one for each that is mounted.
+const SYSFS: &str = "/sys/fs";
+/// The types whose directories there are named after their devices.
+const ON_ONE_DEVICE: [&str; 2] = ["ext4", "xfs"];
+
+/// One stay of a file system in the kernel, from its first mount to its last unmount.
+///
+/// It is the inode number of its directory in sysfs, which nothing else gets in this boot. A file system that has no
+/// such directory goes by its device, and so counts as the same until a reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mounting(pub(super) u64);
+
+impl Mounting {
+    /// No device's number has these bits.
+    const IN_SYSFS: u64 = 1 << 63;
+    const IN_MEMORY: u64 = 1 << 62;
+
+    pub(super) fn of(file: &fs::File) -> io::Result<Self> {
+        let (device, kind) = (file.metadata()?.dev(), rustix::fs::fstatfs(file)?.f_type);
+        Ok(Self(
+            match number_in_sysfs(device, kind, || btrfs_id(file)) {
+                _ if kind == libc::TMPFS_MAGIC => Self::IN_MEMORY | device,
+                Ok(number) => Self::IN_SYSFS | number,
+                Err(_) => device,
+            },
+        ))
+    }
+
+    /// Returns the mounting of the ext4 or the XFS on `device`, if there is one. It asks no drive.
+    pub fn of_device(device: u64) -> Option<Self> {
+        let kinds = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].into_iter();
+        let mut numbers = kinds.filter_map(|kind| {
+            number_in_sysfs(device, kind, || Err(io::ErrorKind::Unsupported.into())).ok()
+        });
+        numbers.next().map(|number| Self(Self::IN_SYSFS | number))
+    }
+
+    /// Lists the mountings of ext4 and XFS, each with its block device's entry in sysfs.
+    pub(super) fn on_block_devices() -> Vec<(Self, PathBuf)> {
+        let all = ON_ONE_DEVICE.into_iter().flat_map(Self::all_of_type);
+        all.map(|(it, name)| (it, Path::new("/sys/class/block").join(name)))
+            .collect()
+    }
+
+    fn all_of_type(kind: &str) -> impl Iterator<Item = (Self, std::ffi::OsString)> + use<> {
+        let entries = fs::read_dir(Path::new(SYSFS).join(kind));
+        (entries.into_iter().flatten().flatten())
+            .map(|it| (Self(Self::IN_SYSFS | it.ino()), it.file_name()))
+    }
+
+    pub(super) fn is_in_memory(self) -> bool {
+        self.0 & Self::IN_MEMORY != 0
+    }
+
+    /// Whether the file system is known to have been unmounted.
+    pub(super) fn has_ended(self) -> bool {
+        let lacks = |kind: &str| match fs::read_dir(Path::new(SYSFS).join(kind)) {
+            Ok(mut all) => all.all(|it| it.is_ok_and(|it| Self::IN_SYSFS | it.ino() != self.0)),
+            Err(error) => error.kind() == io::ErrorKind::NotFound && Path::new(SYSFS).exists(),
+        };
+        self.0 & Self::IN_SYSFS != 0 && ON_ONE_DEVICE.into_iter().chain(["btrfs"]).all(lacks)
+    }
+}
 
 /// How a process sees a file system.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -121,27 +186,39 @@ fn mount_of(path: &Path) -> Option<u64> {
     (found.stx_mask & UNIQUE_MOUNT_ID.bits() != 0).then_some(found.stx_mnt_id)
 }
 
-/// A file system has a directory in sysfs for as long as it is mounted anywhere, and each such directory gets a new
-/// inode number. A tmpfs needs none, because its files end with it.
+/// A tmpfs needs no number for its mounting, because its files end with it.
 fn superblock_of(path: &Path) -> io::Result<(u64, u64)> {
     let device = fs::metadata(path)?.dev();
+    let number = match rustix::fs::statfs(path)?.f_type {
+        libc::TMPFS_MAGIC => 0,
+        kind => number_in_sysfs(device, kind, || btrfs_id(&fs::File::open(path)?))?,
+    };
+    Ok((device, number))
+}
+
+/// A file system has a directory in sysfs for as long as it is mounted anywhere, and each such directory gets a new
+/// inode number.
+fn number_in_sysfs(
+    device: u64,
+    kind: FsWord,
+    btrfs_id: impl FnOnce() -> io::Result<String>,
+) -> io::Result<u64> {
     let named_after_device = |folder: &str| -> io::Result<PathBuf> {
         let entry = fs::read_link(drives::entry_of(device))?;
         Ok(Path::new(folder).join(entry.file_name().ok_or(io::ErrorKind::NotFound)?))
     };
-    let entry = match rustix::fs::statfs(path)?.f_type {
-        libc::TMPFS_MAGIC => return Ok((device, 0)),
-        libc::EXT4_SUPER_MAGIC => named_after_device("/sys/fs/ext4")?,
-        libc::XFS_SUPER_MAGIC => named_after_device("/sys/fs/xfs")?,
-        libc::BTRFS_SUPER_MAGIC => Path::new("/sys/fs/btrfs").join(btrfs_id(path)?),
+    let entry = match kind {
+        libc::EXT4_SUPER_MAGIC => named_after_device("ext4")?,
+        libc::XFS_SUPER_MAGIC => named_after_device("xfs")?,
+        libc::BTRFS_SUPER_MAGIC => Path::new("btrfs").join(btrfs_id()?),
         _ => return Err(io::ErrorKind::Unsupported.into()),
     };
-    Ok((device, fs::metadata(entry)?.ino()))
+    Ok(fs::metadata(Path::new(SYSFS).join(entry))?.ino())
 }
 
-/// Returns the UUID of the Btrfs that holds `path`.
-fn btrfs_id(path: &Path) -> io::Result<String> {
-    let (file, mut answer) = (fs::File::open(path)?, [0_u8; 1024]);
+/// Returns the UUID of the Btrfs that holds `file`.
+fn btrfs_id(file: &fs::File) -> io::Result<String> {
+    let mut answer = [0_u8; 1024];
     // SAFETY: the call writes only to `answer`, which has the size that the request names.
     if unsafe { libc::ioctl(file.as_raw_fd(), BTRFS_INFO as _, answer.as_mut_ptr()) } != 0 {
         return Err(io::Error::last_os_error());

@@ -6,7 +6,7 @@
 //!
 //! So each such write is listed before it is made, together with what the file had in its place. A good sync takes it
 //! off the list. After a failed one, nothing is read from the file until the listed writes have been undone. A copy's
-//! [`Witness`] has its image's list too, in case the agent is killed before that. For a reboot there is
+//! [`Witness`] has its image's list too, for the agent that follows the replay of the file system. For a reboot there is
 //! [`super::hole_map`].
 //!
 //! ```text
@@ -25,7 +25,7 @@ use tidewater_bitmap::RangeSet;
 
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, pieces, within};
 use crate::witness::BODY_BYTES;
-use crate::{DriveCache, Witness, Word};
+use crate::{Witness, Word};
 
 /// A file is synced once it has listed this many writes, or has saved [`SAVED_SLOTS`] blocks. Both are judgements.
 const SLOTS: u64 = 16_384;
@@ -50,7 +50,6 @@ pub(super) enum Former {
 /// One file's list.
 #[derive(Debug)]
 pub(super) struct NewBlocks {
-    cache: Arc<DriveCache>,
     /// It is `None` for a file that no later process reads before it has been synced.
     witness: Option<Arc<Witness>>,
     /// The lock is never held over I/O.
@@ -71,8 +70,6 @@ struct List {
     table_pages: BTreeSet<u64>,
     /// Counts the listed writes that have ended.
     ended: u64,
-    /// How many of the drive's failures came before the oldest entry.
-    known_failures: u64,
     is_lost: bool,
 }
 
@@ -119,11 +116,8 @@ pub(crate) struct ListedWrite {
 
 impl NewBlocks {
     /// Starts the list with what an earlier process has left with `witness`.
-    pub(super) fn open(cache: Arc<DriveCache>, witness: Option<Arc<Witness>>) -> io::Result<Self> {
-        let mut list = List {
-            known_failures: cache.failures(),
-            ..List::default()
-        };
+    pub(super) fn open(witness: Option<Arc<Witness>>) -> io::Result<Self> {
+        let mut list = List::default();
         if let Some(witness) = &witness {
             let mut table = vec![0; in_memory(TABLE_BYTES)];
             witness.read(&mut table, 0)?;
@@ -139,7 +133,6 @@ impl NewBlocks {
             }
         }
         Ok(Self {
-            cache,
             witness,
             list: list.into(),
         })
@@ -148,9 +141,6 @@ impl NewBlocks {
     /// Lists a write that is about to give `parts` new blocks.
     pub(super) fn begin_write(self: &Arc<Self>, parts: Vec<(ByteRange, Former)>) -> ListedWrite {
         let list = &mut *self.list.lock();
-        if list.entries.is_empty() {
-            list.known_failures = self.cache.failures();
-        }
         let mut keys = Vec::new();
         for (bytes, former) in parts {
             let step_bytes = match former {
@@ -210,29 +200,27 @@ impl NewBlocks {
 
     /// Takes the writes that a good sync has `covered` off the list. A failure keeps them all there.
     pub(super) fn end_sync(&self, covered: u64, result: &io::Result<()>) {
+        if result.is_err() {
+            return self.note_loss();
+        }
         let list = &mut *self.list.lock();
-        list.is_lost |= result.is_err() && !list.entries.is_empty();
-        if !self.has_lost(list) {
+        if !list.is_lost {
             self.forget(list, covered);
         }
     }
 
-    /// Whether the drive may have dropped a listed write. That lasts for as long as the file is open.
+    /// Whether a sync of the file has failed. That lasts for as long as the file is open.
     pub(super) fn is_lost(&self) -> bool {
-        self.has_lost(&mut self.list.lock())
-    }
-
-    fn has_lost(&self, list: &mut List) -> bool {
-        list.is_lost |= !list.entries.is_empty() && list.known_failures != self.cache.failures();
-        if let Some(witness) = self.witness.as_ref().filter(|_| list.is_lost) {
-            witness.set(Word::HasLostBlocks, 1);
-        }
-        list.is_lost
+        self.list.lock().is_lost
     }
 
     /// Makes [`NewBlocks::is_lost`] true.
     pub(super) fn note_loss(&self) {
-        self.list.lock().is_lost = true;
+        let list = &mut *self.list.lock();
+        list.is_lost = true;
+        if let Some(witness) = self.witness.as_ref().filter(|_| !list.entries.is_empty()) {
+            witness.set(Word::HasLostBlocks, 1);
+        }
     }
 
     /// Returns the numbers of all listed blocks, and of those whose writes are not among the `covered` ones.

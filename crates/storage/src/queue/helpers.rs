@@ -11,6 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use super::{is_blocking, join};
 
+const THREAD_NAME: &str = "io-helper";
 /// The most helpers of one file system. Without io_uring this is the drive's depth, and with it they
 /// mostly wait for the same locks. The value is a judgement.
 const THREADS_MAX: usize = 8;
@@ -35,7 +36,7 @@ impl Helpers {
         if let Some(helpers) = by_device.get(&device) {
             return Ok(*helpers);
         }
-        let helpers = Self::new("io-helper", THREADS_MAX)?;
+        let helpers = Self::new(THREAD_NAME, THREADS_MAX)?;
         by_device.insert(device, helpers);
         Ok(helpers)
     }
@@ -56,6 +57,11 @@ impl Helpers {
             .thread_keep_alive(KEEP_ALIVE)
             .build()?;
         Ok(Self(Box::leak(Box::new((runtime, Jobs::default())))))
+    }
+
+    /// Whether this thread is a helper of any file system.
+    pub(crate) fn is_this_thread() -> bool {
+        std::thread::current().name() == Some(THREAD_NAME)
     }
 
     /// Runs `work` on a helper, or on this thread if that is allowed to block.

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use rustix::io::ReadWriteFlags;
 use tidewater_device::Buffer;
 
-use crate::local::{Flusher, ListedWrite, Receipt};
+use crate::local::{Flusher, ListedWrite, Receipt, write_out};
 use crate::range_lock::RangeGuard;
-use crate::{Flush, WriteInFlight};
+use crate::{Flush, is_media_error};
 
 /// A read or a write that is ready for the kernel.
 #[derive(Debug)]
@@ -23,9 +23,7 @@ pub(crate) struct Transfer {
     pub listed: Option<ListedWrite>,
     /// Keeps conflicting transfers waiting until this one has ended.
     pub guard: Option<RangeGuard>,
-    /// Set for a write that is not synced as it is made.
-    pub write: Option<WriteInFlight>,
-    /// Set for one that is. Its result counts even if nobody waits for it any more.
+    /// Set for a sync, and for a write that is synced as it is made. Its result counts even if nobody waits for it any more.
     pub flush: Option<Flush>,
     /// Set if that result must also outlive the process.
     pub flusher: Option<Flusher>,
@@ -56,7 +54,6 @@ impl Transfer {
             direction,
             listed: None,
             guard,
-            write: None,
             flush: None,
             flusher: None,
         }
@@ -64,11 +61,28 @@ impl Transfer {
 
     /// Tells the drive's other files how the transfer has ended.
     pub(super) fn end(&mut self, result: &io::Result<()>) {
-        self.listed = None;
-        self.write = None;
-        if let Some(flush) = self.flush.take() {
-            flush.end(result);
+        match self.flush.take() {
+            Some(flush)
+                if result.as_ref().is_err_and(is_media_error) && self.meets_bad_sector() =>
+            {
+                flush.end_as_refused();
+            }
+            Some(flush) => flush.end(result),
+            None => {}
         }
+        self.listed = None;
+    }
+
+    /// Whether the drive takes a flush, and then refuses this write's data again. A durable write fails in the same way
+    /// for its data as for its flush, and only this tells that it never came to the flush. It blocks.
+    fn meets_bad_sector(&self) -> bool {
+        let Direction::Write { parts, .. } = &self.direction else {
+            return false;
+        };
+        let parts = Vec::from_iter(parts.iter().map(|part| &part[..]));
+        let write = || write_all(&self.file, &parts, self.offset, false);
+        self.file.sync_data().is_ok()
+            && (write().and_then(|()| write_out(&self.file))).is_err_and(|it| is_media_error(&it))
     }
 
     /// Whether this is a write that is synced as it is made.

@@ -16,7 +16,7 @@ use super::sums::{SumsChange, by_page, pages_of};
 use super::table::{self, PAGE_BLOCKS, Page, UNKNOWN, sums_of};
 use crate::log::frame::zeroes;
 use crate::storage::{
-    Access, Completion, File, Mismatch, Operation, UnsyncedWrites, Witness, block_on, is_blocking,
+    Access, Completion, DriveCache, File, Mismatch, Operation, Witness, block_on, is_blocking,
     is_media_error, is_out_of_space, on_blocking_thread, on_spare_thread, unblock,
 };
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, pieces, within};
@@ -527,8 +527,8 @@ impl File for Checksums {
         self.file.sync_with_attributes()
     }
 
-    fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
-        self.file.unsynced_writes()
+    fn drive_cache(&self) -> Option<&Arc<DriveCache>> {
+        self.file.drive_cache()
     }
 
     fn takes_space(&self, bytes: &ByteRange) -> bool {

@@ -92,8 +92,8 @@ impl Log {
     fn start_over(file: Arc<dyn File>, salt: u64, after: Sequence, bytes: u64) -> io::Result<Self> {
         let old_bytes = file.length()?.min(reader::FILE_BYTES_MAX) / BLOCK_BYTES * BLOCK_BYTES;
         let length = bytes.max(old_bytes);
-        // An append that meets a bad sector counts as a failed flush, so the file is tried out after one.
-        let is_suspect = (file.unsynced_writes()).is_some_and(|it| it.cache().failures() > 0);
+        // The file is tried out once an append has met a bad sector.
+        let is_suspect = (file.drive_cache()).is_some_and(|it| it.has_refused_write());
         fill(&file, if is_suspect { 0 } else { old_bytes }..length)?;
 
         // An empty record tells a new log from one that has lost all of its records.

@@ -117,7 +117,7 @@ pub(super) fn open(
         // Files that were overwritten in place are still in the same page cache.
         Cache::Held(_) if files == FileEvidence::Replaced => false,
         // The drive's cache may have held what the last process wrote.
-        Cache::Held(_) if has_drive_failed(&*file) => false,
+        Cache::Held(_) if is_drive_doubted(&*file) => false,
         Cache::Held(_) => stored.cache == cache,
         Cache::Lost => false,
     };
@@ -201,7 +201,7 @@ pub(super) fn open(
     let image = Arc::new(image);
     let witness = state.witness();
     image.file().watch_new_blocks(Some(Arc::clone(witness)))?;
-    if witness.is_inherited() && has_drive_failed(image.file()) {
+    if witness.is_inherited() && is_drive_doubted(image.file()) {
         witness.set(Word::HasLostBlocks, 1);
     }
     if witness.get(Word::HasLostBlocks) != 0 {
@@ -209,21 +209,22 @@ pub(super) fn open(
         image.undo_lost_blocks()?;
         witness.set(Word::HasLostBlocks, 0);
     }
-    if let Some(unsynced) = image.file().unsynced_writes() {
-        // Only an owner that was closed in good order is known to have left nothing unsynced.
-        if stored.cache != Cache::Empty || stored.epochs.won == Epoch::UNINITIALIZED {
-            drop(unsynced.begin_write());
-        }
-        let watcher = Arc::downgrade(&image);
-        unsynced.cache().watch(watcher);
-    }
+    // The witness outlasts the replay of a file system, which costs unsynced writes just as a power cut does.
+    let page_cache = if let Cache::Held(it) = cache { it } else { 0 };
+    let is_remounted = ![0, page_cache].contains(&witness.get(Word::PageCache));
     let may_lose_writes = match state.get().cache {
         Cache::Lost => true,
         Cache::Held(_) => false,
-        Cache::Empty => !is_as_closed && !witness.is_inherited(),
+        Cache::Empty => !is_as_closed && (is_remounted || !witness.is_inherited()),
     };
-    let end_map = || file.end_earlier_hole_map(shared_directory, may_lose_writes);
-    (directory.reserve().spend(0, end_map)).inspect_err(|_| image.store_failure())?;
+    let undo = || {
+        if may_lose_writes && is_remounted && files != FileEvidence::Replaced {
+            file.undo_new_blocks()?;
+        }
+        file.end_earlier_hole_map(shared_directory, may_lose_writes)
+    };
+    (directory.reserve().spend(0, undo)).inspect_err(|_| image.store_failure())?;
+    witness.set(Word::PageCache, page_cache);
     if let Some(checksums) = image.checksums() {
         checksums.attach(&image)?;
     }
@@ -245,9 +246,9 @@ fn part(directory: &dyn Directory, state: &StateFile) -> io::Result<()> {
     })
 }
 
-/// Whether the drive under `file` has failed a flush since this process began.
-pub(super) fn has_drive_failed(file: &dyn File) -> bool {
-    (file.unsynced_writes()).is_some_and(|unsynced| unsynced.cache().failures() > 0)
+/// Whether the drive under `file` may have failed a flush as the last process died.
+pub(super) fn is_drive_doubted(file: &dyn File) -> bool {
+    (file.drive_cache()).is_some_and(|cache| cache.is_doubted() && !cache.is_stopped())
 }
 
 /// Opens a copy's image, and waits until no write of an earlier process can land in it.

@@ -192,7 +192,7 @@ impl Volume {
 
     /// Returns which copy `directory` holds, if any, without opening the copy.
     pub fn identify(directory: &dyn Directory) -> io::Result<Option<Identity>> {
-        Ok(Slot::open(directory, Path::new(IDENTITY_FILE))?.map(|(_, identity)| identity))
+        Slot::read(directory, Path::new(IDENTITY_FILE))
     }
 
     /// Opens the copy in `directory`, if there is one, and finishes whatever a crash interrupted.
@@ -209,7 +209,7 @@ impl Volume {
         Self::recover(Arc::clone(&directory)).inspect_err(|_| {
             // The drive may have dropped what the last process wrote, and the next would not know.
             if let Ok(Some(file)) = directory.open(Path::new(IDENTITY_FILE))
-                && image_file::has_drive_failed(&*file)
+                && image_file::is_drive_doubted(&*file)
             {
                 Witness::note_failed_flush(&*directory);
                 mark_loss(&*directory);

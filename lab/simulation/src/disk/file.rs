@@ -7,7 +7,7 @@ use std::{fmt, io};
 
 use tidewater_device::{Buffer, SECTOR_BYTES};
 use tidewater_volume::ByteRange;
-use tidewater_volume::storage::{Completion, File, Operation, UnsyncedWrites, is_blocking};
+use tidewater_volume::storage::{Completion, DriveCache, File, Operation, is_blocking};
 
 use super::inode::Inode;
 use super::{Disk, IMAGE, SilentFault, TURNS_MAX, index};
@@ -19,7 +19,7 @@ pub(super) struct Handle {
     pub disk: Disk,
     pub inode: usize,
     pub name: PathBuf,
-    pub unsynced: Arc<UnsyncedWrites>,
+    pub cache: Arc<DriveCache>,
 }
 
 impl Handle {
@@ -33,18 +33,13 @@ impl Handle {
     }
 
     fn sync_by(&self, sync: fn(&mut Inode)) -> io::Result<()> {
-        let result = if self.disk.0.lock().fails_syncs {
-            Err(io::Error::other("simulated failure of every sync"))
-        } else {
-            self.operate(sync)
-        };
+        let result = self.disk.sync_by(|| self.with(sync));
         trace!("  {self}: sync: {result:?}");
         if result.is_err() && !self.disk.is_down() {
             self.with(Inode::fail_sync);
             self.disk.0.lock().has_dropped_writes |= self.name == *IMAGE;
-            self.disk.drop_drive_cache();
         }
-        self.unsynced.sync(|| Ok(()), || result)
+        result
     }
 
     fn store(&self, mut data: Vec<u8>, mut offset: u64) {
@@ -178,7 +173,6 @@ impl File for Handle {
             .disk
             .begin_operation()
             .and_then(|()| self.take_room(offset..end));
-        let _write = self.unsynced.begin_write();
         trace!("  {self}: write {offset}..{end}: {result:?}");
         if result.is_ok() {
             self.store(data, offset);
@@ -193,7 +187,6 @@ impl File for Handle {
     fn punch(&self, bytes: ByteRange) -> io::Result<()> {
         trace!("  {self}: punch {bytes:?}");
         self.operate(|inode| inode.punch(bytes.clone()))?;
-        drop(self.unsynced.begin_write());
         self.make_readable(bytes);
         Ok(())
     }
@@ -209,8 +202,8 @@ impl File for Handle {
         self.sync_by(Inode::sync_data)
     }
 
-    fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
-        Some(&self.unsynced)
+    fn drive_cache(&self) -> Option<&Arc<DriveCache>> {
+        Some(&self.cache)
     }
 
     fn sync_with_attributes(&self) -> io::Result<()> {

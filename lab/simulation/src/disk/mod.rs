@@ -18,7 +18,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_ownership::DiskId;
 use tidewater_volume::BLOCK_BYTES;
-use tidewater_volume::storage::{Directory, DriveCache, File, Limits, Metadata, UnsyncedWrites};
+use tidewater_volume::storage::{Directory, DriveCache, File, Limits, Metadata};
 
 use file::Handle;
 use inode::Inode;
@@ -95,6 +95,8 @@ struct State {
     has_undone_writes: bool,
     /// What the running process knows of the drive's failures.
     drive_cache: Arc<DriveCache>,
+    /// Set by a failed flush, after which a sync succeeds and makes nothing durable, until the file system is replayed.
+    has_broken_journal: bool,
     /// Whether a power cut, an I/O error or a lack of space has struck since
     /// [`Disk::forget_faults`]. A kill does not count.
     has_met_fault: bool,
@@ -289,9 +291,23 @@ impl Disk {
         self.0.lock().unreadable_sectors.extend(sectors);
     }
 
-    /// Fails every sync of a file until [`Disk::heal`], as a device that rejects writes does.
+    /// Fails every sync until [`Disk::heal`] in its first part, as a device that rejects writes does.
     pub fn fail_syncs(&self) {
         self.0.lock().fails_syncs = true;
+    }
+
+    /// Makes the drive fail a flush now, for a file that belongs to no copy.
+    pub fn fail_flush(&self) {
+        self.drop_drive_cache();
+        let failure = || Err(io::Error::other("simulated failure of a flush"));
+        self.drive_cache()
+            .flush(failure)
+            .expect_err("it has failed");
+    }
+
+    /// Returns whether the drive has failed a flush since the last restart.
+    pub fn has_failed_flush(&self) -> bool {
+        self.0.lock().has_broken_journal
     }
 
     /// Keeps the image's writes that are queued from now on in flight, until this is called with `false`.
@@ -376,8 +392,12 @@ impl Disk {
         state.has_undone_writes = false;
         let lost_power = state.crash.take() == Some(Fault::PowerCut);
         if lost_power {
-            state.files.lose_power();
             state.memory.clear();
+        }
+        // This is the replayer's part. It leaves the shared memory as it is.
+        let lost_power = std::mem::take(&mut state.has_broken_journal) || lost_power;
+        if lost_power {
+            state.files.lose_power();
             state.boots += 1;
             state.has_met_fault = true;
         }
@@ -531,7 +551,7 @@ impl Disk {
             disk: self.clone(),
             inode,
             name: name.into(),
-            unsynced: UnsyncedWrites::new(self.drive_cache()),
+            cache: self.drive_cache(),
         })
     }
 
@@ -539,17 +559,37 @@ impl Disk {
         Arc::clone(&self.0.lock().drive_cache)
     }
 
-    /// Follows a failed flush. The drive may drop writes of the image, whichever file the flush was for.
-    /// Those have bypassed the page cache, so reads return the old data at once.
+    /// Runs a sync, whose effect is `make_durable`. An error strikes either as the data is handed to the drive, which
+    /// concerns only that file, or in the flush.
+    fn sync_by(&self, make_durable: impl FnOnce()) -> io::Result<()> {
+        if self.0.lock().fails_syncs {
+            return Err(io::Error::other("simulated failure of every sync"));
+        }
+        if let Err(error) = self.begin_operation() {
+            if !self.is_down()
+                && crate::Drives::current() != crate::Drives::KeepingCaches
+                && fastrand::bool()
+            {
+                self.fail_flush();
+            }
+            return Err(error);
+        }
+        self.drive_cache().flush(|| {
+            if !self.has_failed_flush() {
+                make_durable();
+            }
+            Ok(())
+        })
+    }
+
+    /// Follows a failed flush. The drive may drop a part of the journal, and writes of the image, whichever file the
+    /// flush was for. Those have bypassed the page cache, so reads return the old data at once.
     fn drop_drive_cache(&self) {
         let state = &mut *self.0.lock();
-        if let Some(image) = state.files.names.get(Path::new(IMAGE))
-            && state.crash.is_none()
-            && crate::Drives::current() != crate::Drives::KeepingCaches
-            && fastrand::bool()
-        {
+        state.has_broken_journal = true;
+        state.has_dropped_writes = true;
+        if let Some(image) = state.files.names.get(Path::new(IMAGE)) {
             state.has_undone_writes |= state.files.inodes[*image].drop_sectors();
-            state.has_dropped_writes |= state.has_undone_writes;
         }
     }
 }
@@ -587,8 +627,7 @@ impl Directory for Disk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let result = self.operate(Files::sync);
-        (self.drive_cache().flush(|| result)).inspect_err(|_| self.drop_drive_cache())
+        self.sync_by(|| self.0.lock().files.sync())
     }
 
     /// Reports the free space. A full disk often claims to have plenty, because real space can run

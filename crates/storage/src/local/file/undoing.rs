@@ -1,4 +1,4 @@
-//! Lists a file's new blocks as it is written, and undoes those writes after a failed flush.
+//! Lists a file's new blocks as it is written, and undoes those writes if they may have been lost.
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -40,7 +40,7 @@ impl LocalFile {
     pub(super) fn start_watch(&self, witness: Option<Arc<Witness>>) -> io::Result<()> {
         let block_bytes = self.plain.metadata()?.blksize().next_power_of_two();
         let watch = Watch {
-            list: NewBlocks::open(Arc::clone(self.unsynced.cache()), witness)?.into(),
+            list: NewBlocks::open(witness)?.into(),
             unsynced: UnsyncedBlocks::default(),
             hole_map: OnceLock::new(),
             block_bytes: extent_map::exists(&self.plain)?
@@ -138,6 +138,7 @@ impl LocalFile {
         let Some(mut listed) = listed else {
             return Ok((None, guard));
         };
+        self.cache.check()?;
         let protect = move || {
             let is_protected = map.protect(&parts);
             listed.needs_sync |= !matches!(is_protected, Ok(true));
@@ -152,11 +153,12 @@ impl LocalFile {
         let Some((watch, map)) = self.watch.get().zip(self.hole_map().cloned()) else {
             return Ok(());
         };
-        let (list, failures) = (Arc::clone(&watch.list), self.unsynced.cache().failures());
+        self.cache.check()?;
+        let list = Arc::clone(&watch.list);
         let clear = move || map.clear(&list, covered);
         let cleared = self.direct()?.helpers.run(clear).await;
         let confirmed = match cleared {
-            Ok(()) => self.unsynced.cache().confirm(failures).await,
+            Ok(()) => self.cache.confirm().await,
             failed => failed,
         };
         // The drive may still have marks that the page cache lacks, so no later sync can keep its promise.
@@ -172,12 +174,12 @@ impl LocalFile {
             let guard = direct.lock(&blocks, Access::Write);
             block_on(guard.granted());
             let (listed, guard) = block_on(self.list_write(direct, &blocks, Some(guard)))?;
-            let write = self.unsynced.begin_write();
+            self.cache.check()?;
             let result = rustix::io::retry_on_intr(|| {
                 rustix::fs::fallocate(&self.plain, flags, piece.start, piece.end - piece.start)
             });
             let needs_sync = listed.is_some_and(|listed| listed.needs_sync);
-            drop((write, guard));
+            drop(guard);
             if needs_sync {
                 block_on(self.sync_new_blocks())?;
             }
@@ -208,19 +210,13 @@ impl LocalFile {
 
     /// Empties a list that is full. The file's next real sync still reports any failure.
     pub(super) async fn sync_new_blocks(&self) -> io::Result<()> {
-        (self.covering_new_blocks(self.flush_and_confirm()).await)
+        (self.covering_new_blocks(self.flush()).await)
             .inspect_err(|_| self.has_failed_sync.store(true, Ordering::Release))
-    }
-
-    async fn flush_and_confirm(&self) -> io::Result<()> {
-        let failures = self.unsynced.cache().failures();
-        self.flush().await?;
-        self.unsynced.cache().confirm(failures).await
     }
 
     fn check_new_blocks(&self) -> io::Result<()> {
         match self.has_lost_new_blocks() {
-            true => Err(VolumeError::DriveFailedFlush.into()),
+            true => Err(VolumeError::EarlierSyncFailed.into()),
             false => Ok(()),
         }
     }
@@ -235,15 +231,13 @@ impl LocalFile {
     /// Fails unless what has just been read from `bytes` is what was last written there. A drive drops its cache before it says
     /// so, and so a read of an unsynced block waits for the flushes that are under way.
     pub(super) async fn confirm_read(&self, bytes: &ByteRange) -> io::Result<()> {
+        self.cache.check()?;
         let Some(watch) = self.watch.get() else {
             return Ok(());
         };
         if self.has_drive_cache && (watch.unsynced.may_overlap(bytes) || watch.list.overlaps(bytes))
         {
-            self.unsynced.cache().await_flushes().await;
-        }
-        if self.unsynced.may_ever_have_been_lost() {
-            return Err(VolumeError::DriveFailedFlush.into());
+            self.cache.confirm().await?;
         }
         self.check_new_blocks()
     }
@@ -259,10 +253,8 @@ impl LocalFile {
         if parts.is_empty() {
             return Ok(());
         }
-        let failures = self.unsynced.cache().failures();
         self.put_back(parts)?;
         block_on(self.flush())?;
-        block_on(self.unsynced.cache().confirm(failures))?;
         list.forget_all();
         Ok(())
     }
@@ -292,12 +284,12 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
-    use crate::{Operation, UnsyncedWrites};
+    use crate::Operation;
 
     #[test]
     fn a_read_of_an_unsynced_block_waits_for_the_result_of_a_flush_beside_it() {
         let file = Arc::new(LocalFile {
-            unsynced: UnsyncedWrites::new(Arc::default()),
+            cache: Arc::default(),
             has_drive_cache: true,
             ..LocalFile::new(tempfile::tempfile().unwrap()).unwrap()
         });
@@ -309,9 +301,7 @@ mod tests {
         write(8192);
         file.sync().unwrap();
         write(4096);
-        // Without direct I/O that write has been synced.
-        drop(file.unsynced.begin_write());
-        let flush = file.unsynced.cache().begin_flush();
+        let flush = file.cache.begin_flush();
 
         assert!(file.confirm_read(&(4096..8192)).now_or_never().is_some());
         let mut confirmed = pin!(file.confirm_read(&(0..512)));
