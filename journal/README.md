@@ -32,6 +32,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [guests-that-may-still-be-there](guests-that-may-still-be-there.md) | how an agent knows that a guest has not left |
 | [newcomers](newcomers.md) | when a guest on a plain export must show that it is alive |
 | [old-orders-and-overlays](old-orders-and-overlays.md) | what may end or start a VM under libvirt |
+| [failed-flushes](failed-flushes.md) | treating a failed flush as a power cut |
 | [new-blocks](new-blocks.md) | undoing the writes to new blocks after a failed flush |
 | [witness](witness.md) | telling a harmless change of a copy's files from a rollback |
 | [protocol-11](protocol-11.md) | why the protocol rose, and what became of the tests of version 9 |

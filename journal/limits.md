@@ -74,6 +74,12 @@ Such a host says exactly what its clone would, so this is review 696 from the ot
 
 The drive reports the loss once, and the kernel tells only the program that asked for that flush. Experiments found no trace that the agent could read afterwards.
 
+## A dropped cache
+
+A [replay](failed-flushes.md) restores what a drive has dropped only while the journal still has it. The kernel takes a dropped write of metadata for done, and frees its part of the journal when it likes.
+That can come before the shutdown, which follows the failure by milliseconds with the replayer, and by as long as the operator takes without it. No call reports the loss afterwards: `syncfs` and fanotify said nothing on ext4.
+The failure may also go to [another program](#review-42), or to a killed agent on a kernel that cannot record it. So only a drive without a volatile cache is wholly safe.
+
 ## Review 100
 
 A guest that writes to an overlay looks like an idle one from the disk, and Tidewater never confirmed those writes. The only cure is never to restart a VM on NBD after a failover, which was first thought to cost more than it saves. That is [now the rule](bugs/failover-starts-a-vm-below-its-overlay.md).

@@ -1,6 +1,6 @@
 # A failed flush breaks ext4's journal, and the next power cut loses flushed writes
 
-Date: 2027-01-09. Found by: random failed syncs under load, and by independent testing of vhost-user. Status: open. 805ffc35 has it too.
+Date: 2027-01-09. Found by: random failed syncs under load, and by independent testing of vhost-user. Status: fixed.
 
 ## How it showed
 
@@ -13,9 +13,9 @@ A guest's flushed write to a new place reads as zeroes in the same way, with no 
 The drive drops its cache while that holds a part of a transaction of ext4's journal. If the flush that fails is a guest's, only the agent hears of it. ext4 commits the transaction, and goes on.
 After a power cut its recovery takes the gap for the journal's end, and so undoes every later transaction without an error. The danger lasts until the journal's tail has passed the gap, which can take hours.
 
-## What was tried
+## What was tried first
 
-The fix is to have ext4 empty its journal before any further flush is confirmed.
+The first idea was to have ext4 empty its journal before any further flush is confirmed.
 
 | way | result |
 | --- | --- |
@@ -25,10 +25,19 @@ The fix is to have ext4 empty its journal before any further flush is confirmed.
 | Filling the journal with 3,000 small commits | It passed on 512 MiB. A large file system's journal is 64 times that one's, guests would wait meanwhile, and an agent cannot read the journal to see that it is done. |
 
 None of these was built into the agent. None would mend a dropped write of metadata to its own place either, which the kernel takes for done.
-What is left to try is a privileged service that freezes and thaws, or taking a drive out of service after one failed flush until it has been mounted anew. The second would end the promise that a disk goes on after a failed sync.
+The README advised the freeze for a time. **That advice destroyed data,** because a freeze empties the journal, which alone can restore such metadata.
 
 XFS lost nothing in 16 attempts, but it had mostly heard of the failure and shut down, so that shows little.
 
+## Fix
+
+The drive [stops until its file system has been replayed](../failed-flushes.md).
+
 ## Test
 
-`lab/defects/volume/failed_flush_breaks_the_journal_of_ext4.py` is expected to fail. So is `lab/defects/audit/core/failed_flush_breaks_the_journal_under_later_writes.py`, in which only the agent writes to the drive.
+`a_disk_without_unflushed_writes_confirms_nothing_between_a_failed_flush_and_the_replay` and the random histories of the simulation, whose drives now lose their journals.
+The stories are `volume/failed_flush_breaks_the_journal_of_ext4.py`, `volume/failed_flush_drops_metadata.py` and `volume/failed_flush_stops_its_drive.py`.
+
+## Cost
+
+A failed flush pauses all of a host's guests for a restart of the agent. On a drive that cannot be replayed it costs a reset of the machine.

@@ -43,6 +43,9 @@ pub struct Config {
     /// Where an agent of version 9 has listed its guests, if not under --data
     #[arg(long, value_name = "DIR", env = "TIDEWATER_AGENT_RUN_DIR", hide = true)]
     pub run_dir: Option<PathBuf>,
+    /// Where `tidewater replayer` listens, which mounts a drive anew after it has failed a flush
+    #[arg(long, value_name = "PATH", env = "TIDEWATER_REPLAYER_SOCKET", default_value = crate::replay::SOCKET)]
+    pub replayer_socket: PathBuf,
     // Off by default. Prometheus can then read this host's own figures. The gain was not measured. It is off
     // because it opens another port, which moves and commands do not need. Turn it on if you collect metrics. See
     // journal/disk-io.md.

@@ -37,6 +37,7 @@ mod threads;
 mod write_cache;
 
 pub use config::Config;
+pub use drives::{mount_table, replay};
 pub use peer::handshake;
 pub use start::{Error, run};
 pub use write_cache::WriteCache;

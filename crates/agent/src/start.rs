@@ -1,5 +1,6 @@
 //! Starts the agent's services, and stops them. A start that fails leaves every copy as it was.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::fs::DirBuilderExt;
@@ -14,11 +15,12 @@ use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Role, Security};
 use tidewater_volume::storage::{
-    LocalDirectory, Reserve, Slot, forget_earlier_flushes, record_flushes, remove_orphaned_memory,
-    sync_plain,
+    LocalDirectory, Mounting, Reserve, Slot, forget_earlier_flushes, record_flushes,
+    remove_orphaned_memory, stopped_file_systems, sync_plain,
 };
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::config::Config;
 use crate::context::{Backoff, Context};
@@ -32,7 +34,7 @@ use crate::export::{
 use crate::host::Host;
 use crate::host::disk::Disk;
 use crate::host::{drive_watch, reserve};
-use crate::{copy, memory, metrics, peer};
+use crate::{copy, memory, metrics, peer, replay};
 
 /// The file in the data directory that holds its id.
 const ID_FILE: &str = "id";
@@ -84,6 +86,11 @@ pub enum Error {
     )]
     /// The certificate under `--tls` is not a host certificate for this name.
     Certificate(HostName),
+    /// A file system has been shut down, and cannot be unmounted while this process lives.
+    #[error(
+        "a drive is being mounted anew, because it may have failed a flush. Start the agent again"
+    )]
+    Replay,
     /// The controller rejected the agent's first report, or has given its name to another agent.
     #[error("the cluster turned this agent away: {0}")]
     Refused(ClientError),
@@ -110,6 +117,11 @@ pub async fn run(
         path: path.clone(),
         cause,
     };
+    let mut shutdown = std::pin::pin!(shutdown);
+    tokio::select! {
+        () = &mut shutdown => return Ok(()),
+        result = await_replays(&config, BTreeSet::new()) => result?,
+    }
     // The lock is taken before the ports are bound. A second agent with the same arguments is then
     // told that the directory is in use, which is more helpful than that a port is.
     let early_lock = path.is_dir().then(|| lock(&path)).transpose()?;
@@ -129,7 +141,10 @@ pub async fn run(
     // The libvirt service knows a socket by its path as written, so a link in `--data` is not resolved here.
     let vhost_dir = config.vhost_dir.unwrap_or_else(|| path.join("vhost"));
     config.vhost_dir = Some(std::path::absolute(vhost_dir).map_err(unusable)?);
-    record_flushes(&config.data);
+    let doubted = record_flushes(&config.data);
+    if !doubted.is_empty() {
+        await_replays(&config, doubted).await?;
+    }
     // This comes before any other file is touched, because it refuses a directory that is too new.
     let owner = aside(|| open_host_file(&config)).map_err(unusable)?;
     if owner != config.name {
@@ -137,7 +152,6 @@ pub async fn run(
     }
     let revocations = Revocations::load(&config.data, &security);
     let client = Client::for_host(controllers, &security);
-    let mut shutdown = std::pin::pin!(shutdown);
     if config
         .drives
         .iter()
@@ -162,7 +176,12 @@ pub async fn run(
     let key = AgentKey::new(agent.directory, agent.machine, &registration);
     let client = client.with_key(key);
     let context = Arc::new(Context::new(config, security.clone(), client, reserve));
-    let found = drive_watch::attach_all(&context).await.map_err(unusable)?;
+    let replayed = Arc::clone(&context);
+    let mut replay_due = std::pin::pin!(replay::until_exit_is_due(&replayed.config));
+    let found = tokio::select! {
+        found = drive_watch::attach_all(&context) => found.map_err(unusable)?,
+        () = &mut replay_due => return Err(Error::Replay),
+    };
     let watch_caches = crate::write_cache::watch(Arc::clone(&context)).await;
     let host = Host::new(context);
     let opening = host.add_found(found);
@@ -229,10 +248,38 @@ pub async fn run(
     let result = tokio::select! {
         () = shutdown => Ok(()),
         refusal = reporting => Err(Error::Refused(refusal)),
+        () = &mut replay_due => Err(Error::Replay),
     };
     drop(services);
+    let mut closing = std::pin::pin!(close_copies(&host, &opening));
+    if !matches!(result, Err(Error::Replay)) {
+        tokio::select! {
+            // If the last sync fails, the machine's shutdown must not be what unmounts that drive.
+            () = &mut closing => {
+                if !stopped_file_systems().is_empty() {
+                    timeout(replay::EXIT_TIME, await_replays(&replayed.config, BTreeSet::new())).await.ok();
+                }
+                return result;
+            }
+            () = replay_due => {}
+        }
+    }
+    timeout(replay::EXIT_TIME, closing).await.ok();
+    result
+}
+
+/// Fails if the agent must exit for the replay of a stopped file system, or of one that is `doubted`.
+async fn await_replays(config: &Config, doubted: BTreeSet<Mounting>) -> Result<(), Error> {
+    match replay::must_exit_at_once(config, doubted).await {
+        true => Err(Error::Replay),
+        false => Ok(()),
+    }
+}
+
+/// Makes every copy durable, including those that are still `opening`.
+async fn close_copies(host: &Host, opening: &[Arc<Disk>]) {
     // Writes that a killed agent has acknowledged may be only in shared memory, until their copy has been opened.
-    drive_watch::await_opened(&opening).await;
+    drive_watch::await_opened(opening).await;
     let stopping = host
         .copies()
         .into_iter()
@@ -241,7 +288,6 @@ pub async fn run(
     for error in results.into_iter().filter_map(Result::err) {
         tracing::warn!(%error, "a copy was closed uncleanly; the next start will recover it");
     }
-    result
 }
 
 /// Waits for `work` on a thread of its own. A thread that flushes a file gets a worker from the kernel, and keeps that
@@ -323,8 +369,8 @@ fn open_host_file(config: &Config) -> io::Result<HostName> {
     }
     let directory = LocalDirectory(config.data.clone());
     let name = Path::new(HOST_FILE);
-    match Slot::open(&directory, name) {
-        Ok(Some((_, owner))) => return Ok(owner),
+    match Slot::read(&directory, name) {
+        Ok(Some(owner)) => return Ok(owner),
         Ok(None) => {}
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             tracing::error!(%error, "starting the host file over")

@@ -13,6 +13,7 @@ use tidewater_volume::unblock;
 use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
+use crate::mount_table::{MountTable, neighbour_of};
 
 /// How often the drives are looked at. The value is a judgement.
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -74,16 +75,14 @@ fn judge(device: &Path, has_neighbours: bool) -> Option<WriteCache> {
     })
 }
 
-/// Whether the file system that holds `directory` has anything else on it.
+/// Whether the file system that holds `directory` may have anything else on it. What cannot be seen may be anything.
 fn has_neighbours(directory: &Path) -> bool {
-    let device = |path: &Path| Some(path.metadata().ok()?.dev());
-    let pairs = directory.ancestors().zip(directory.ancestors().skip(1));
-    let mut pairs = pairs.take_while(|(_, parent)| device(parent) == device(directory));
-    pairs.any(|(child, parent)| {
-        let is_other = |entry: &PathBuf| entry != child && !entry.ends_with("lost+found");
-        // A directory that cannot be listed may hold anything.
-        fs::read_dir(parent).is_err() || entries(parent).iter().any(is_other)
-    })
+    let is_alone = || {
+        let table = MountTable::read().ok()?;
+        let (whole, directory) = table.whole_of(directory)?;
+        Some(neighbour_of(&whole.point, &[directory]).ok()?.is_none())
+    };
+    is_alone() != Some(true)
 }
 
 /// Whether `device`, or any that it is made of, shares its drive with another partition or logical volume.

@@ -102,6 +102,10 @@ impl DriveOrders {
 
 /// The [`DriveReport::problem`] of a drive on which the agent's check neither succeeds nor fails.
 pub const HUNG: &str = "it does not respond";
+/// The problem of a drive that has failed a flush. A controller of any version shows it in an alert.
+pub const STOPPED: &str = "it has failed a flush, and stays stopped until its file system has been replayed. If \
+    tidewater-replayer.service has not done that within a minute, reset the machine without unmounting, as \
+    `echo b > /proc/sysrq-trigger` does. An orderly reboot, an unmount or a freeze can destroy every disk on that drive";
 
 /// Where the controller has found room for a copy that a host is about to make.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use crate::daemon::Daemon;
 use crate::demo::Demo;
 use crate::doctor::Doctor;
 use crate::patcher::Patcher;
+use crate::replayer::Replayer;
 use crate::setup::{EtcdGuard, Init, Join, TokenCommand};
 
 const CONVENTIONS: &str = "\
@@ -64,6 +65,8 @@ pub(crate) enum Command {
     Libvirt(Daemon<tidewater_libvirt::Config>),
     /// Run the service that patches and reboots this host when a rollout gives it its turn. It needs root
     Patcher(Daemon<Patcher>),
+    /// Run the service that mounts an agent's drive anew after it has failed a flush. It needs root
+    Replayer(Daemon<Replayer>),
     /// Attach a domain's disks as libvirt starts it. libvirt runs this, with the domain's XML on stdin
     #[command(hide = true)]
     LibvirtHook(tidewater_libvirt::HookConfig),

@@ -18,6 +18,7 @@ mod exit;
 mod output;
 mod patcher;
 mod present;
+mod replayer;
 mod setup;
 mod wait;
 
@@ -108,6 +109,11 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
         Command::Patcher(daemon) => {
             let client = Client::for_host(access.controllers()?, &access.security()?);
             let serve = async { daemon.prepare().run(client, stop_requested()?).await };
+            run_on(Builder::new_current_thread(), serve)
+        }
+        Command::Replayer(daemon) => {
+            let replayer = daemon.prepare();
+            let serve = async { replayer.run(stop_requested()?).await };
             run_on(Builder::new_current_thread(), serve)
         }
         Command::Rollout(command) => {

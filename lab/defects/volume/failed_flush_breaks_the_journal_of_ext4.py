@@ -1,10 +1,8 @@
 """A drive fails one flush, and drops its cache, while ext4 is writing a transaction to its journal. The flush is a guest's, so ext4 never hears of it.
 The guest reconnects, writes to a new place and flushes. The power then fails, and ext4's recovery ends at the dropped blocks, with no error.
-The flushed write must survive (P1). The moment is a race, so it is tried several times.
+The flushed write must survive (P1). The moment is a race, so it is tried several times. The package's replayer runs.
 
-    control     no flush fails
-    checkpoint  the file system is frozen and thawed after the failure, which empties its journal"""
-import os
+    control     no flush fails"""
 import subprocess
 import sys
 import threading
@@ -12,8 +10,10 @@ import time
 
 import drive
 import rig
+import units
 
 ash = drive.Drive('ash')
+systemd = units.of_agent('ash')
 rig.start(names=['ash'])
 rig.tw('disk create db --size 64M --host ash')
 
@@ -34,26 +34,26 @@ for attempt in range(1, 9):
     writer = threading.Thread(target=overwrite, args=[guest])
     writer.start()
     # The agent's own transactions are short. A long one makes the moment easy to hit.
-    drive.sh(f'sync -f {ash.dir}; mkdir -p {ash.dir}/other/{attempt}/0; cd {ash.dir}/other/{attempt}; seq 400 | xargs mkdir')
+    other = f'{ash.dir}/copies/other/{attempt}'
+    drive.sh(f'sync -f {ash.dir}; mkdir -p {other}/0; cd {other}; seq 400 | xargs mkdir')
     ash['delay_micros'] = 3000
-    commit = subprocess.Popen(['sync', f'{ash.dir}/other/{attempt}'])
+    commit = subprocess.Popen(['sync', other])
     time.sleep(0.01 * attempt)
     ash['failing_flushes'] = 'control' not in sys.argv
     assert rig.until(lambda: not ash['failing_flushes'], 20, 0.002)
     ash['delay_micros'], has_committed = 0, commit.wait() == 0
     is_over.set()
     writer.join()
-    if 'checkpoint' in sys.argv and has_committed:
-        drive.sh(f'fsfreeze -f {ash.dir} && fsfreeze -u {ash.dir}')
     block = 1000 * attempt
-    is_flushed = has_committed and rig.until(lambda block=block: (it := drive.connect('ash', 'follow/db')) and drive.write(it, 7, block) and drive.flush(it), 10)
+    is_flushed = rig.until(lambda block=block: (it := drive.connect('ash', 'follow/db')) and drive.write(it, 7, block) and drive.flush(it), 10)
+    systemd.settle()
     ash.cut_power(rig.agents['ash']['p'], 100)
     ash.mount()
-    is_broken = has_committed and not os.path.exists(f'{ash.dir}/other/{attempt}/400')
     rig.agent('ash')
     rig.until(lambda: read(0) == 1, 20)
     found = read(block)
-    print(f'attempt {attempt}: committed {has_committed}, flushed {bool(is_flushed)}, journal broken {is_broken}, read {found}, alerts {drive.alerts()}', flush=True)
+    print(f'attempt {attempt}: committed {has_committed}, flushed {bool(is_flushed)}, replays {systemd.replays()}, read {found}, alerts {drive.alerts()}', flush=True)
     if is_flushed and found != 7:
         drive.verdict(True, f'a flushed write reads as {found}, and the alerts are {drive.alerts()}', '')
+assert 'control' in sys.argv or systemd.replays() or systemd.replayer.poll(), 'the agent never heard of a failure'
 drive.verdict(False, '', 'every flushed write has survived')

@@ -1,7 +1,7 @@
 """Drives that fail a flush and drop their cache, blocks that are damaged under a busy guest, and chains of backups of which some fail."""
 from common import *
 use('volume')
-import drive, glob, rig
+import drive, glob, rig, units
 from rig import ROOT, agents, tw, uri
 
 command = commander(rig.BIN, rig.ENV)
@@ -27,8 +27,8 @@ def end(disk, *guests):
     command(f'disk delete {disk} --force')
 
 def flush_fails(disk):
-    "The drive fails a flush of whichever file asks next, and loses what its cache held. Its file system is not used again."
-    host = f'frail-{disk}'; device = drive.Drive(host, '256M'); rig.agent(host); assert eventually(lambda: is_up(host))
+    "The drive fails a flush of whichever file asks next, and loses what its cache held. Its file system is replayed."
+    host = f'frail-{disk}'; device = drive.Drive(host, '256M'); systemd = units.of_agent(host); rig.agent(host); assert eventually(lambda: is_up(host))
     quiet, noisy = busy(disk, host, draw.choice((None, 'ash', 'ash --sync'))), busy(f'{disk}-noisy', host)
     with noisy.idle():
         time.sleep(2); drive.sh(f'sync -f {device.dir}'); quiet.promises, quiet.flush_share, noisy.promises = (3, 4), 0, (3, 4)
@@ -40,7 +40,7 @@ def flush_fails(disk):
         if guest.goes_on(10): guest.audit((3, 4)); continue
         guest.end(); tests[4] += 1
         if guest.error != 'a wrong read' and (image := eventually(lambda: read_whole(follow(guest.name)), 5)): guest.ledger.check(1, image, f'{guest.name} after a failed flush', only_flushed=True)
-    end(disk, quiet); end(noisy.name, noisy); kill(host); drive.drives.remove(device); device.remove(); os.remove(device.backing)
+    end(disk, quiet); end(noisy.name, noisy); systemd.replayer.kill(); systemd.replayer.wait(); kill(host); drive.drives.remove(device); device.remove(); os.remove(device.backing)
 
 def standby_is_damaged(disk):
     "The guest keeps rewriting the first sector of the damaged block, which mends nothing."

@@ -16,7 +16,7 @@ use tidewater_api::agent::copy_directory;
 use tidewater_api::drives::DriveList;
 use tidewater_ownership::{CopyId, DriveId, HostName};
 use tidewater_volume::storage::{
-    Directory, LocalDirectory, Reserve, Slot, WithReserve, sync_plain,
+    Directory, DriveCache, LocalDirectory, Reserve, Slot, WithReserve, cache_under, sync_plain,
 };
 use tidewater_volume::{IDENTITY_FILE, Identity, Volume};
 use tokio::sync::Semaphore;
@@ -71,6 +71,8 @@ pub(crate) enum Problem {
     Replaced,
     #[error("{}", tidewater_api::drives::HUNG)]
     Hung,
+    #[error("{}", tidewater_api::drives::STOPPED)]
+    Stopped,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -94,6 +96,8 @@ pub(crate) struct Drive {
     pub device: u64,
     /// The size of the largest file that the drive can hold, if that could be found out.
     pub file_bytes_max: Option<u64>,
+    /// Knows whether the drive has failed a flush.
+    pub cache: Arc<DriveCache>,
     /// The space that is set aside on the drive.
     pub reserve: Arc<Reserve>,
     pub pressure: Pressure,
@@ -184,8 +188,7 @@ pub(super) fn read<T: Serialize + DeserializeOwned>(
     directory: &Path,
     name: &str,
 ) -> io::Result<Option<T>> {
-    let slot = Slot::open(&LocalDirectory(directory.to_owned()), Path::new(name))?;
-    Ok(slot.map(|(_, value)| value))
+    Slot::read(&LocalDirectory(directory.to_owned()), Path::new(name))
 }
 
 /// Reads the label in `directory`, if there is one.
@@ -245,18 +248,27 @@ impl Candidate {
         }
         // A drive that has lost this directory is damaged, and must not be taken for empty.
         fs::read_dir(&root)?;
-        delete_half_filled(&self.path)?;
-        // An older agent must refuse the drive from now on, because it may get files of a newer format.
-        let directory = LocalDirectory(self.path.clone());
-        Slot::<HostName>::upgrade(&directory, Path::new(HOST_FILE))?;
-        Slot::<Label>::upgrade(&directory, Path::new(LABEL_FILE))?;
+        let (directory, cache) = (
+            LocalDirectory(self.path.clone()),
+            cache_under(&self.directory)?,
+        );
+        // A stopped drive is attached too, so that its copies are reported as present.
+        if !cache.is_stopped() {
+            delete_half_filled(&self.path)?;
+            // An older agent must refuse the drive from now on, because it may get files of a newer format.
+            Slot::<HostName>::upgrade(&directory, Path::new(HOST_FILE))?;
+            Slot::<Label>::upgrade(&directory, Path::new(LABEL_FILE))?;
+        }
         let reserve = match reserve {
             Some(reserve) => reserve,
             None => Arc::new(Reserve::open(Arc::new(directory))?),
         };
         Ok(Drive {
             device: self.directory.metadata()?.dev(),
-            file_bytes_max: file_bytes_max(&root),
+            file_bytes_max: (!cache.is_stopped())
+                .then(|| file_bytes_max(&root))
+                .flatten(),
+            cache,
             reserve,
             pressure: Pressure::default(),
             meter: DriveMeter::under(&self.directory),

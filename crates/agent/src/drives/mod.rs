@@ -19,7 +19,9 @@
 
 pub(crate) mod drive;
 pub(crate) mod index;
+pub mod mount_table;
 mod pressure;
+pub mod replay;
 pub(crate) mod space;
 mod trial;
 
@@ -116,7 +118,9 @@ impl State {
         let is_unlabelled = mount.drive.as_ref().is_none_or(|it| it.id().is_none());
         let may_be_mount_point = is_unlabelled && self.missing().next().is_some();
         let bare = may_be_mount_point.then(|| Problem::MayBeMountPoint.to_string());
-        mount.problem.clone().or(bare)
+        let is_stopped = mount.drive.as_ref().is_some_and(|it| it.cache.is_stopped());
+        let stopped = is_stopped.then(|| Problem::Stopped.to_string());
+        stopped.or_else(|| mount.problem.clone()).or(bare)
     }
 
     fn usable(&self) -> impl Iterator<Item = &Arc<Drive>> {

@@ -245,7 +245,7 @@ impl Disk {
                 _ = records.changed() => {}
                 _ = drives.changed() => drives.mark_changed(),
                 () = self.attention.notified() => {}
-                // A copy that may have lost writes refuses every request until it is opened anew.
+                // The copies on a stopped drive are closed, so that their guests wait for a replay or a failover.
                 _ = failed_flushes.changed() => {}
                 () = self.deleted.cancelled() => {}
                 () = tokio::time::sleep(RETRY_INTERVAL), if is_retrying => {}
@@ -349,7 +349,7 @@ impl Disk {
                 .copy(id)
                 .is_some_and(|copy| copy.volume.image().failure().is_some())
             {
-                tracing::error!(disk = %record.name, "a sync failed; opening the copy anew, as after a crash");
+                tracing::error!(disk = %record.name, "a sync failed; closing the copy, which must be opened anew");
                 self.close(id).await;
             }
             let has_failed_for_good =

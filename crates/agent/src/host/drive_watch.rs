@@ -166,6 +166,9 @@ async fn visit(host: &Arc<Host>, mount: usize, must_probe: bool) -> Result<(), P
         host.add_found(attach(context, mount).await?);
         return Ok(());
     };
+    if drive.cache.is_stopped() {
+        return Err(Problem::Stopped);
+    }
     super::last_points::keep_on(&drive, host);
     if must_probe || drive.meter.wants_exercise() {
         let probe = if must_probe {
@@ -214,10 +217,11 @@ async fn attach(context: &Arc<Context>, mount: usize) -> Result<Vec<Identity>, P
     let opened = unblock(move || -> Result<_, Problem> {
         let needs_saving = candidate.is_new || candidate.label.is_some();
         let drive = candidate.open((mount == DATA).then(|| Arc::clone(&shared.reserve)))?;
-        if let Err(error) = reserve::prepare(&shared.config, &drive) {
+        let is_stopped = drive.cache.is_stopped();
+        if !is_stopped && let Err(error) = reserve::prepare(&shared.config, &drive) {
             tracing::warn!(path = ?drive.path, %error, "cannot set space aside; will try again");
         }
-        if needs_saving {
+        if needs_saving && !is_stopped {
             save(&shared, &drive)?;
             // The drive may have come back old, with a label that is current all the same.
             shared.index().update(&drive)?;

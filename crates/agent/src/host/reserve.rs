@@ -75,7 +75,8 @@ pub(crate) async fn keep_reserve(host: Arc<Host>, mount: usize) {
     let mut sizes = HashMap::new();
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let Some(drive) = host.context.drives.attached_at(mount) else {
+        let drive = host.context.drives.attached_at(mount);
+        let Some(drive) = drive.filter(|it| !it.cache.is_stopped()) else {
             continue;
         };
         let (host, path) = (Arc::clone(&host), drive.path.clone());

@@ -16,6 +16,7 @@ sys.path.insert(0, 'lab/defects/durability')
 import drive
 import nbd
 import rig
+import units
 from drive import Drive, sh, verdict  # noqa: F401
 
 BIN, ROOT, MIB, IS_CONTROL, T0 = rig.BIN, rig.ROOT, 1 << 20, 'control' in sys.argv, time.time()
@@ -57,7 +58,7 @@ class Extra:
     def __init__(self, name, kind, size='400M'):
         self.drive = Drive(name, size, kind); self.dir = self.drive.dir + '/tidewater'; os.mkdir(self.dir); sh(f'sync -f {self.dir}')
 class Host:
-    def __init__(self, name, options='', drive=False, size='700M', kind='ext4', binary=None, env=None, rack=None, wrap='', more=()):
+    def __init__(self, name, options='', drive=False, size='700M', kind='ext4', binary=None, env=None, rack=None, wrap='', more=(), replays=False):
         self.name, self.options, self.binary, self.env, self.rack = name, options, binary or BIN, dict(ENV, **(env or {})), rack or 'r' + name
         self.ip, self.dir = f'10.9.0.{len(H) + 1}', f'{ROOT}/{name}'; H[name] = self
         pid = spawn(['unshare', '-n', 'sleep', '3000'], 'ns').pid; self.enter = f'nsenter -n -t {pid}'
@@ -67,6 +68,8 @@ class Host:
         self.drive = Drive(name, size, kind) if drive else None
         if not drive: sh(f'mkdir {self.dir} {self.dir}.files && mount -t tmpfs -o size={size} none {self.dir}.files'); rig.mounts.extend([self.dir, self.dir + '.files'])
         self.wrap, self.more = wrap, [Extra(f'{name}{n + 2}', it) for n, it in enumerate(more)]
+        if replays:
+            self.units = units.Units(name, lambda: getattr(self, 'p', None), self.boot, [self.dir, *(it.dir for it in self.more)]); self.env.update(rig.more_env[name])
         self.is_mounted = bool(drive); self.boot()
     def sh(self, line): return sh(f'{self.enter} sh -c {shlex.quote(line)}')
     def boot(self, has_all_drives=True):

@@ -4,8 +4,8 @@ import random
 from core_rig import *
 
 
-def hosts(names, drives='', options=''):
-    for name in names.split(): Host(name, '--reserve 8M', name in drives, '300M')
+def hosts(names, drives='', options='', replays=False):
+    for name in names.split(): Host(name, '--reserve 8M', name in drives, '300M', replays=replays)
     return start(options)
 def do(line, seconds=60):
     done = run(line, seconds); say('$', line, '->', done.returncode, done.said[:300] if done.returncode else ''); return done

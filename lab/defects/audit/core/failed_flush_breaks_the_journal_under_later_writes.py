@@ -1,8 +1,8 @@
 """Two guests write and flush. The drive fails one of their flushes and drops its cache, which also holds a part of ext4's next commit.
 
-Only the agent hears of that failure, so ext4 carries on with a gap in its journal. The agent opens its copies anew, raises no alert, and goes on
-using that file system. A disk is then moved there, and its guest writes and flushes. At the next power cut ext4 replays nothing behind
-the gap, and that disk is gone (B1, P1, P79). The story repeats this until a failure has come during a commit.
+Only the agent hears of that failure, so ext4 carries on with a gap in its journal. An agent that opened its copies anew would go on
+using that file system, with no alert. A disk is then moved there, and its guest writes and flushes. At the next power cut ext4 would replay nothing behind
+the gap, and that disk would be gone (B1, P1, P79). The story repeats this until a failure has come during a commit.
 
     control   no flush fails"""
 import contextlib
@@ -10,7 +10,7 @@ import threading
 
 from core_rig import *
 
-ash, birch = Host('ash', drive=True, size='340M'), Host('birch')
+ash, birch = Host('ash', drive=True, size='340M', replays=True), Host('birch')
 start()
 tw('disk create steady --size 1M --host ash'); fill(ash.connect('follow/steady'), 1); tw('disk create growing --size 200M --host ash')
 def work(disk, offsets):
@@ -25,7 +25,8 @@ for attempt in range(99):
     for guest in guests: guest.start()
     time.sleep(0.3); ash.drive['failing_flushes'] = int(not IS_CONTROL); time.sleep(0.2); is_working, ash.drive['delay_micros'] = False, 0
     for guest in guests: guest.join()
-    if sp.run(['touch', f'{ash.dir}/probe'], capture_output=True, check=False).returncode:
+    ash.units.settle()
+    if sp.run(['touch', f'{ash.dir}/copies/probe'], capture_output=True, check=False).returncode:
         say('the file system has heard of the failure, so the host reboots'); ash.power_off(100); ash.boot(); continue
     disk = f'new{attempt}'; time.sleep(1)
     tw(f'disk create {disk} --size 1M --host birch'); tw(f'move start {disk} --to ash --wait'); wanted = fill(ash.connect(f'follow/{disk}'), 1)

@@ -7,7 +7,7 @@ Each sector must read as what was written there or as zeroes (P5, P92), or the d
     xfs       the drive has XFS"""
 from core_rig import *
 
-ash, birch = Host('ash', drive=True, size='340M', kind='xfs' if 'xfs' in sys.argv else 'ext4'), Host('birch')
+ash, birch = Host('ash', drive=True, size='340M', kind='xfs' if 'xfs' in sys.argv else 'ext4', replays=True), Host('birch')
 start()
 SECRET, has_standby = b'SECRET of tenant A. '.ljust(512, b'.'), 'standby' in sys.argv
 tw('disk create a --size 200M --host ash'); h = ash.connect('a')
@@ -24,8 +24,8 @@ for attempt in range(10):
     writes = [h.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b'b' * MIB)), (attempt * 16 + mib) * MIB) for mib in range(16)]
     for write in writes[:8 if has_standby else 16]: assert drive.finish(h, write, 10)
     ash.drive['failing_flushes'] = int(not IS_CONTROL)
-    is_flushed = drive.write(neighbour, 2, 0, 3) and drive.flush(neighbour, 3); drive.flush(h, 3); time.sleep(1)
-    if sp.run(['touch', f'{ash.dir}/probe'], capture_output=True).returncode:
+    is_flushed = drive.write(neighbour, 2, 0, 3) and drive.flush(neighbour, 3); drive.flush(h, 3); time.sleep(1); ash.units.settle()
+    if sp.run(['touch', f'{ash.dir}/copies/probe'], capture_output=True).returncode:
         say('the file system has shut itself down, so the host reboots'); ash.power_off(100); ash.boot()
     data = read_disk(ash, 'follow/b')
     if not data: assert alerts(); say('the disk is not served:', alerts()); break

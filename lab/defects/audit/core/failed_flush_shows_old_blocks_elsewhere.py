@@ -13,7 +13,7 @@ import re
 from core_rig import *
 
 kind = next((word for word in sys.argv if word in ('xfs', 'btrfs')), 'ext4')
-ash = Host('ash', drive=True, size='400M', kind=kind)
+ash = Host('ash', drive=True, size='400M', kind=kind, replays=True)
 start()
 SECRET, NEW = b'SECRET'.ljust(512, b'.'), b'n' * 512
 OLD = b'o' * 512 if {'clone', 'backup'} & set(sys.argv) else bytes(512)
@@ -77,9 +77,10 @@ for attempt in range(4):
         except nbd.Error as error:
             say('the backup fails:', error)
     time.sleep(1)
+    ash.units.settle()
     if 'reboot' in sys.argv:
         sh(f'sync -f {ash.dir} || true')  # The flush that failed may have been the journal's own.
-    if 'reboot' in sys.argv or sp.run(['touch', f'{ash.dir}/probe'], capture_output=True, check=False).returncode:
+    if 'reboot' in sys.argv or sp.run(['touch', f'{ash.dir}/copies/probe'], capture_output=True, check=False).returncode:
         say('the host reboots')
         ash.power_off(100)
         sh('rm -f /dev/shm/tidewater-witness-*')

@@ -7,7 +7,7 @@ With `control` the drive neither fails nor fills."""
 from checksum_rig import *
 
 AT, IS_FULL = MIB, 'full' in sys.argv
-hosts('ash', 'ash'); ash, data = H['ash'], random.randbytes(64 * MIB)
+hosts('ash', 'ash', replays=True); ash, data = H['ash'], random.randbytes(64 * MIB)
 tw('disk create db --size 64M --host ash'); put('db', data); ash.stop(); ash.boot()
 rot('db', 'ash', AT + 100)
 assert get('db', 4096, AT) is None; await_('the alert', lambda: 'copy_error' in alerts())
@@ -22,6 +22,8 @@ else:
     try: h.pwrite(data[:4096], 48 * MIB); h.flush(); h.shutdown()
     except nbd.Error as error: say(error)
     del h
+    ash.units.await_replays(int(not IS_CONTROL))
+    await_('the disk', lambda: (it := guest('db')) and drive.read(it, 0) == data[0])
 found = until(lambda: get('db', 4096, AT), 10, 0.5); time.sleep(4)
 say(lines('ash', 'checksums'), alerts())
 assert found != data[AT:AT + 4096]

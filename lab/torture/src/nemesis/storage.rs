@@ -45,7 +45,8 @@ impl<'a> Nemesis<'a> {
             DeviceFault::FailingIn(_, files) => format!("in {} files", files.len()),
             other => format!("{other:?}"),
         };
-        let start = self.harness.now();
+        let stops = || anyhow::Ok(node.log()?.matches("so its drive is stopped").count());
+        let (start, earlier_stops) = (self.harness.now(), stops()?);
         node.break_device(fault)?;
         if kind == FaultKind::FailingDevice {
             sleep_ms(hold_ms);
@@ -76,16 +77,21 @@ impl<'a> Nemesis<'a> {
                 evictor.join().expect("faults don't panic")
             })
         })?;
-        if kind == FaultKind::FailingSyncs && node.file_system() == Some(FileSystem::Ext4) {
-            // ext4 goes on failing reads of some of those blocks until it is mounted anew.
-            sleep_ms(random.u64(..2000));
+        if kind != FaultKind::FailingSyncs {
+            return Ok(());
+        }
+        // ext4 goes on failing reads of some of those blocks until it is mounted anew.
+        let is_ext4 = node.file_system() == Some(FileSystem::Ext4);
+        sleep_ms(if is_ext4 { random.u64(..2000) } else { 500 });
+        // A failure that the agent could not tell from a failed flush has stopped the drive until it is replayed.
+        if is_ext4 || stops()? > earlier_stops {
             self.end_outage(self.begin_outage(node, FaultKind::PowerCut, random)?)?;
         }
         Ok(())
     }
 
-    /// Leaves other data in free blocks, and has the next flush fail. The agent gets time to notice that before the
-    /// machine is rebooted, which a file system that has shut itself down needs.
+    /// Leaves other data in free blocks, and has the next flush fail. The agent gets time to stop the drive before the
+    /// machine is reset, which replays the file system.
     pub(super) fn drop_cache(
         &self,
         node: &'a Node,
