@@ -102,7 +102,8 @@ impl DriveOrders {
 
 /// The [`DriveReport::problem`] of a drive on which the agent's check neither succeeds nor fails.
 pub const HUNG: &str = "it does not respond";
-/// The problem of a drive that has failed a flush. A controller of any version shows it in an alert.
+/// The problem of a drive that has failed a flush. A controller of any version shows it in an alert, and
+/// knows it by these very words.
 pub const STOPPED: &str = "it has failed a flush, and stays stopped until its file system has been replayed. If \
     tidewater-replayer.service has not done that within a minute, reset the machine without unmounting, as \
     `echo b > /proc/sysrq-trigger` does. An orderly reboot, an unmount or a freeze can destroy every disk on that drive";

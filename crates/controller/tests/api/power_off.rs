@@ -197,3 +197,26 @@ async fn libvirt_does_not_vouch_for_an_idle_client_that_is_none_of_its_machines(
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_host_whose_drive_has_failed_a_flush_must_not_be_shut_down_in_order() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        until_safe(&cluster).await;
+        cluster.agent("ash").script(|report| {
+            report.drives = vec![drives::DriveReport {
+                file_bytes_max: None,
+                path: "/data".into(),
+                id: None,
+                capacity_bytes: 0,
+                free_bytes: 0,
+                problem: Some(drives::STOPPED.into()),
+            }];
+        });
+        let has_advice = |alert: &Alert| alert.message.ends_with(drives::STOPPED);
+        let alerts = async || cluster.client.alerts().await.ok();
+        until(async || alerts().await.filter(|all| all.iter().any(has_advice))).await;
+        until_unsafe(&cluster, "reset without unmounting").await;
+    })
+    .await;
+}

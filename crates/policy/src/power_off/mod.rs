@@ -19,6 +19,8 @@ pub enum Obstacle {
     Silent,
     /// A record that was rolled back may not show that its disk is on the host.
     Unsettled,
+    /// A drive has failed a flush, and an orderly shutdown could destroy the copies on it.
+    StoppedDrive,
     Owner,
     Standby,
     /// A rollout leaves a standby on the host, and has yet to have it excused.
@@ -107,6 +109,9 @@ pub(super) fn local_obstacles<'a>(
         (has_libvirt(cluster, host) && cluster.libvirt(host).is_none())
             .then_some(Obstacle::UnknownDomains),
         has_retiring_copies(cluster, host).then_some(Obstacle::Retiring),
+        (status.iter().flat_map(|it| &it.drives))
+            .any(|it| it.problem.as_deref() == Some(tidewater_api::drives::STOPPED))
+            .then_some(Obstacle::StoppedDrive),
     ];
     (general.into_iter().flatten().map(|it| (it, None)))
         .chain(copies)

@@ -51,7 +51,7 @@ pub(crate) fn drive_alert(cluster: &Cluster, host: &HostName) -> Option<String> 
     }
     let describe = |drive: Drive| {
         let (path, problem) = (drive.path.display(), drive.problem?);
-        let Some(id) = drive.id else {
+        let Some(id) = (drive.id).filter(|_| problem != tidewater_api::drives::STOPPED) else {
             return Some(format!("{host} does not use {path}: {problem}"));
         };
         Some(format!(

@@ -116,6 +116,7 @@ pub fn describe_obstacles(cluster: &Cluster, host: &HostName) -> Vec<String> {
             Obstacle::Unsettled => {
                 "the registry has restarted, and its disks are not all accounted for".to_owned()
             }
+            Obstacle::StoppedDrive => "a drive has failed a flush, so the machine must be reset without unmounting, as `tidewater alerts` says".to_owned(),
             Obstacle::Retiring => "it is syncing the copies that stay behind".to_owned(),
             Obstacle::KeptStandby => {
                 format!("guests of {disks} have yet to stop waiting for its standbys")

@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::{
-    DeviceFault, FileSystem, Operation, StandbyState, TIMEOUT, have_root, wait_for, wait_until,
+    DeviceFault, FileSystem, Operation, PowerLoss, StandbyState, TIMEOUT, have_root, wait_for,
+    wait_until,
 };
 
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
@@ -43,6 +44,15 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
         })?;
         ash.drop_caches()?;
         ash.repair_device()?;
+        // A sync on the ring cannot tell this page's failure from that of its flush.
+        if ash.log()?.contains("so its drive is stopped") {
+            ash.restart()?;
+            wait_until("the next agent to refuse the copy", TIMEOUT, || {
+                Ok(ash.log()?.contains("cannot open a copy"))
+            })?;
+            ash.cut_power(PowerLoss::Total)?;
+            ash.start()?;
+        }
 
         wait_until("ash to serve again", TIMEOUT, || {
             Ok(ash.log()?.contains("serving epoch=2"))
