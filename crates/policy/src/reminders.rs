@@ -31,7 +31,7 @@ pub fn standing_for(catalog: &Catalog, host: &HostName, report: &Report) -> Opti
     let (directory, tenure) = (entry.directory?, entry.tenure.unwrap_or(0));
     let generation = catalog.generation.as_ref()?;
     let standing = Standing {
-        last_stop: rollout::last_stop(catalog),
+        last_stop: rollout::last_stop(catalog, host),
         ..generation.standing(host, directory, tenure, generation.cluster_version)
     };
     (report.standing != Some(standing)).then_some(standing)
@@ -66,7 +66,7 @@ pub fn recall(cluster: &Cluster, host: &HostName, report: &Report) -> Option<Reg
             return Some(cluster.new_update().put(Generation::ID, &raised).note(note));
         }
     }
-    if let Some(update) = rollout::recall_stop(cluster, report) {
+    if let Some(update) = rollout::recall_stop(cluster, host, report) {
         return Some(update);
     }
     let lost = report.lost_revocation.as_ref()?;

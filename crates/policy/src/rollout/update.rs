@@ -11,6 +11,7 @@ use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
 
 use super::machine::Draft;
+use super::stops::{is_patched, next_stop};
 use crate::{hosts, intents};
 
 /// An empty update, which commits only if no rollout has changed since.
@@ -35,8 +36,11 @@ pub fn of(cluster: &Cluster, draft: Draft) -> RegistryUpdate {
         ..
     } = draft;
     let id = stored.id();
-    let update = match entry.state != stored.entry.state && entry.state != RolloutState::Running {
-        true => with_last_stop(cluster, super::stops::next_stop(cluster)),
+    let has_stopped = entry.state != stored.entry.state && entry.state != RolloutState::Running;
+    let undoes_patch = (turns.iter())
+        .any(|(host, turn)| is_patched(stored.turn(host).stage) && !is_patched(turn.stage));
+    let update = match has_stopped || undoes_patch {
+        true => with_last_stop(cluster, next_stop(cluster)),
         false => in_sequence(cluster),
     };
     let mut update = update.put(id, &entry);
