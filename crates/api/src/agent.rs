@@ -331,6 +331,10 @@ pub struct Report {
     /// has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub deletions: Vec<Deletion>,
+    /// The last figures of the latest moves that have taken a disk from this host, for a registry that has gone back to
+    /// before it stored them. A report that leaves out unchanged copies has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handoffs: Vec<(MoveId, MoveStats)>,
     /// The results of finished [`HostTask`]s, by id. Each is repeated for as long as the orders
     /// list the task.
     pub host_tasks: Vec<(u64, Result<Verified, String>)>,
@@ -381,6 +385,9 @@ impl Arrival {
         known.extend(places.filter_map(|(place, arrival)| is_kept(place).then_some(arrival)));
     }
 }
+
+/// How many handoffs an agent remembers. It is a judgement, which is three times the disks of a usual host.
+pub const HANDOFFS_MAX: usize = 64;
 
 /// How many deletions a host keeps. It is a judgement, which is three times the disks of a usual host.
 pub const DELETIONS_MAX: usize = 64;

@@ -576,12 +576,16 @@ impl Controller {
     /// Gives the source of move `id` time to tell a new leader what the move has sent.
     pub(crate) async fn await_move_report(&self, id: MoveId) {
         self.await_reports(|cluster| {
-            let under_way = cluster
-                .catalog
-                .moves
-                .get(&id)
-                .and_then(|entry| cluster.under_way(entry));
-            under_way.is_none_or(|(record, _)| is_move_reported(cluster, record))
+            let Some(entry) = cluster.catalog.moves.get(&id) else {
+                return true;
+            };
+            match (cluster.under_way(entry), &entry.ending) {
+                (Some((record, _)), _) => is_move_reported(cluster, record),
+                (None, Some(ending)) => {
+                    ending.are_stats_final || cluster.host_status(&entry.from).is_some()
+                }
+                (None, None) => true,
+            }
         })
         .await;
     }

@@ -276,6 +276,7 @@ impl Agent {
         Report {
             arrivals: arrivals.cloned().collect(),
             deletions: Vec::new(),
+            handoffs: Vec::new(),
             differing: Vec::new(),
             protocol_version: Version::CURRENT,
             agent: Some(self.id.clone()),

@@ -59,6 +59,8 @@ pub(crate) struct Context {
     pub runtime: Handle,
     /// Notify this when something has changed that the controller should be told at once.
     pub report_due: Notify,
+    /// The last figures of the latest moves that have taken a disk from this host, the newest first.
+    pub handoffs: Mutex<Vec<(tidewater_ownership::MoveId, tidewater_ownership::MoveStats)>>,
     /// When a controller last accepted a report.
     pub reported_at: Mutex<Option<Instant>>,
     /// The generation of the latest orders, and the revocations that this agent enforces and that they lacked.
@@ -154,6 +156,7 @@ impl Context {
             incarnation: fastrand::u64(..),
             runtime: Handle::current(),
             report_due: Notify::new(),
+            handoffs: Mutex::default(),
             reported_at: None.into(),
             lost_revocations: Mutex::default(),
             shared_drives: Mutex::default(),

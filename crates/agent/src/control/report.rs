@@ -109,6 +109,7 @@ pub(crate) async fn keep_reporting(
         };
         if report.changed_since.is_none() {
             report.addresses.clone_from(&addresses.borrow_and_update());
+            report.handoffs.clone_from(&context.handoffs.lock());
         }
         report.standing = *standing.borrow();
         report.is_shutting_down = is_shutting_down();
@@ -378,6 +379,7 @@ impl Reporter {
             changed_since: None,
             arrivals: Vec::new(),
             deletions: Vec::new(),
+            handoffs: Vec::new(),
             copies: Vec::new(),
             moves: Vec::new(),
             standbys: Vec::new(),

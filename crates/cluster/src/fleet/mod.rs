@@ -31,8 +31,8 @@ use std::time::{Duration, Instant};
 
 use jiff::SignedDuration;
 use tidewater_api::agent::{
-    CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, StandbyReport,
-    Verified,
+    CopyReport, CopyState, HANDOFFS_MAX, HostTask, LagBound, MonotonicTimestamp, Phase, Report,
+    StandbyReport, Verified,
 };
 use tidewater_api::libvirt::{Task, TaskId};
 use tidewater_api::{Alert, AlertKind, MoveState, suspension};
@@ -196,8 +196,8 @@ pub struct MoveProgress {
     pub is_heard: bool,
     /// The highest statistics that either end has reported. They are stored when the move ends.
     pub move_stats: MoveStats,
-    /// Whether the source has reported the completed handoff, which is its last report.
-    pub handed_over: bool,
+    /// The statistics with which the source has reported the completed handoff.
+    pub last_stats: Option<MoveStats>,
     /// When the move was admitted or redirected, or else when this leader first saw it.
     pub since: Seconds,
     /// When the source was last in touch with the destination.
@@ -272,7 +272,7 @@ impl Fleet {
             progress.insert(job.id, MoveProgress::new(0.0));
         }
         for entry in catalog.moves.values() {
-            if entry.ending.as_ref().is_some_and(is_recent) {
+            if (entry.ending.as_ref()).is_some_and(|it| is_recent(it) || !it.are_stats_final) {
                 progress.insert(
                     entry.job.id,
                     MoveProgress {
@@ -491,6 +491,12 @@ impl Fleet {
         }
         calls.add(catalog, host, &report.copies);
         calls.add_deletions(catalog, host, &report.deletions);
+        for (id, stats) in report.handoffs.iter().take(HANDOFFS_MAX) {
+            let is_source = catalog.moves.get(id).is_some_and(|it| it.from == *host);
+            if let Some(progress) = self.progress.get_mut(id).filter(|_| is_source) {
+                progress.last_stats = Some(*stats);
+            }
+        }
         for (id, outcome) in report.host_tasks.drain(..) {
             if let Some(pending) = self
                 .host_tasks
@@ -756,7 +762,9 @@ impl Fleet {
                     report.move_stats.bytes_sent,
                 ),
             }
-            progress.handed_over |= report.phase == Phase::HandedOver;
+            if report.phase == Phase::HandedOver {
+                progress.last_stats = Some(report.move_stats);
+            }
             progress.contact = progress
                 .since
                 .max(status.received - report.peer_silent_seconds);
@@ -872,7 +880,7 @@ impl MoveProgress {
         Self {
             is_heard: false,
             move_stats: MoveStats::default(),
-            handed_over: false,
+            last_stats: None,
             since: now,
             contact: now,
             answered: None,

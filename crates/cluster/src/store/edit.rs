@@ -297,7 +297,7 @@ fn ending(outcome: Outcome, reason: Option<&str>, reported: ReportedFigures) -> 
         state,
         error,
         move_stats,
-        are_stats_final: false,
+        are_stats_final: state != MoveState::Completed,
         is_unheard,
         is_withdrawn,
         at: Timestamp::now(),

@@ -222,7 +222,7 @@ pub struct Ending {
     pub state: tidewater_api::MoveState,
     pub error: Option<String>,
     pub move_stats: MoveStats,
-    /// Whether `move_stats` may have been shown to an operator, after which it never changes.
+    /// Whether `move_stats` may be shown. Until then it lacks the source's last report of a completed move.
     pub are_stats_final: bool,
     /// Whether the leader ended the move before its source had reported what it had sent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

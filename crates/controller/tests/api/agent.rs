@@ -487,6 +487,7 @@ impl State {
             changed_since: None,
             arrivals: self.arrivals.clone(),
             deletions: self.deletions.clone(),
+            handoffs: Vec::new(),
             registration,
             incarnation,
             number,

@@ -117,13 +117,13 @@ pub(crate) fn is_waiting_for_room(
 /// known.
 pub(crate) fn move_stats(cluster: &Cluster, entry: &MoveEntry) -> MoveStats {
     let progress = cluster.fleet.progress.get(&entry.job.id);
-    let heard = progress
-        .map(|progress| progress.move_stats)
-        .unwrap_or_default();
     match &entry.ending {
-        None => heard,
+        None => progress.map(|it| it.move_stats).unwrap_or_default(),
         Some(ending) if ending.are_stats_final => ending.move_stats,
-        Some(ending) => ending.move_stats.higher(heard),
+        Some(ending) => {
+            let last = progress.and_then(|it| it.last_stats);
+            ending.move_stats.higher(last.unwrap_or_default())
+        }
     }
 }
 

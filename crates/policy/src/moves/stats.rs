@@ -1,8 +1,9 @@
-//! Decides when the statistics of an ended move are stored, and when they become final.
+//! Completes the statistics of a move that has ended.
 //!
-//! A move ends by a compare-and-swap, and its source reports the last figures, such as the pause, a
-//! moment later. The stored figures may therefore still rise. They are made final before they are
-//! first shown, so an operator never sees the figures of an ended move change.
+//! Invariant: those statistics follow from the stored ending and the source's last report alone, and are stored before
+//! they are first shown. A move ends by a compare-and-swap, and only the source learns how long that paused the guest.
+//! Suppose that the registry goes back to the moment in between. The source then repeats its last report, so the same
+//! figures are stored again.
 
 use std::time::Duration;
 
@@ -35,15 +36,10 @@ fn moves_with_open_stats<'a>(
     })
 }
 
-fn store_stats(
-    cluster: &Cluster,
-    entry: &Versioned<MoveEntry>,
-    ending: &Ending,
-    is_final: bool,
-) -> RegistryUpdate {
+fn store_stats(cluster: &Cluster, entry: &Versioned<MoveEntry>, ending: &Ending) -> RegistryUpdate {
     let ending = Ending {
         move_stats: moves::move_stats(cluster, entry),
-        are_stats_final: is_final,
+        are_stats_final: true,
         ..ending.clone()
     };
     let changed = MoveEntry {
@@ -55,13 +51,23 @@ fn store_stats(
         .replace(&entry.job.id, Some(entry), &changed)
 }
 
-/// The updates that store what has been reported about moves since they ended. Only the source
-/// knows the pause, and it reports that after the move has ended.
+/// How long the last report of a move that nobody asks for may take. It is a judgement, which allows for a new leader.
+const LAST_REPORT_SECONDS_MAX: f64 = 45.0;
+
+/// The updates that store the statistics of the moves whose last reports have come, or will not.
 pub fn store_late_stats(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let raised = moves_with_open_stats(cluster)
-        .filter(|(entry, end)| moves::move_stats(cluster, entry) != end.move_stats);
-    raised
-        .map(|(entry, ending)| store_stats(cluster, entry, ending, false))
+    let is_due = |progress: &MoveProgress| {
+        progress.last_stats.is_some()
+            || (progress.ended).is_some_and(|at| cluster.now - at > LAST_REPORT_SECONDS_MAX)
+    };
+    let due = moves_with_open_stats(cluster).filter(|(entry, _)| {
+        cluster
+            .fleet
+            .progress
+            .get(&entry.job.id)
+            .is_some_and(is_due)
+    });
+    due.map(|(entry, ending)| store_stats(cluster, entry, ending))
         .collect()
 }
 
@@ -70,7 +76,7 @@ pub fn finalize_stats(cluster: &Cluster, only: Option<MoveId>) -> Vec<RegistryUp
     let moves = moves_with_open_stats(cluster);
     let wanted = moves.filter(|(entry, _)| only.is_none_or(|id| id == entry.job.id));
     wanted
-        .map(|(entry, ending)| store_stats(cluster, entry, ending, true))
+        .map(|(entry, ending)| store_stats(cluster, entry, ending))
         .collect()
 }
 
@@ -80,7 +86,7 @@ pub fn awaits_last_report(cluster: &Cluster, only: Option<MoveId>) -> bool {
         let deadline = progress
             .ended
             .map(|ended| ended + LAST_REPORT_TIMEOUT.as_secs_f64());
-        !progress.handed_over && deadline.is_some_and(|deadline| cluster.now < deadline)
+        progress.last_stats.is_none() && deadline.is_some_and(|deadline| cluster.now < deadline)
     };
     moves_with_open_stats(cluster).any(|(entry, ending)| {
         only.is_none_or(|id| id == entry.job.id)

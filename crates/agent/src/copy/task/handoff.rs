@@ -155,6 +155,7 @@ impl CopyTask {
 
     /// Logs and publishes how an attempt at the handoff of move `id` has ended.
     pub(super) fn report_handoff(&mut self, id: MoveId, result: Result<(), HandoffAbort>) {
+        let context = Arc::clone(&self.copy.context);
         self.update_outgoing_move(|outgoing_move| {
             if outgoing_move.id != id {
                 return;
@@ -165,6 +166,9 @@ impl CopyTask {
                     tracing::info!(%id, ?pause, handed_over = true, "the handoff has ended");
                     let move_stats = outgoing_move.move_stats(pause.unwrap_or_default());
                     outgoing_move.handed_over = Some((Instant::now(), move_stats));
+                    let mut handoffs = context.handoffs.lock();
+                    handoffs.insert(0, (id, move_stats));
+                    handoffs.truncate(tidewater_api::agent::HANDOFFS_MAX);
                 }
                 Err(reason) => {
                     tracing::warn!(%id, ?pause, handed_over = false, %reason, "the handoff has ended");

@@ -21,6 +21,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         lag_bounds: Default::default(),
         arrivals: Vec::new(),
         deletions: Vec::new(),
+        handoffs: Vec::new(),
         protocol_version: tidewater_version::Version::CURRENT,
         agent: None,
         addresses: Vec::new(),
