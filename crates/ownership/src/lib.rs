@@ -77,7 +77,7 @@ pub use newcomers::{Newcomers, Stamp, Stamps};
 pub use provisioning::Provisioning;
 pub use record::{
     CopyLocation, Difference, DiskRecord, KeepReason, Mode, Move, MoveStats, Origin, Outcome,
-    Retired, Role, Standby, UnixSeconds,
+    Replica, ReplicaPurpose, ReplicaStage, Retired, Role, Standby, UnixSeconds,
 };
 pub use refusal::Refusal;
 pub use roll_call::{

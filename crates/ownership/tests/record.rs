@@ -8,7 +8,7 @@ use common::{
 };
 use tidewater_ownership::{
     AttachMode, Change, CopyId, Difference, DiskRecord, Epoch, KeepReason, Mode, Move, MoveId,
-    MoveStats, Outcome, Position, Refusal, Role, Sequence,
+    MoveStats, Outcome, Position, Refusal, ReplicaPurpose, ReplicaStage, Role, Sequence,
 };
 
 fn claim(copy: CopyId, from: u64, lost_writes: bool) -> Change {
@@ -308,6 +308,88 @@ fn a_standby_that_is_in_sync_gives_way_only_to_a_replacement_that_its_owner_has_
 }
 
 #[test]
+fn a_replacement_passes_through_its_stages_and_is_stored_as_the_flags_of_earlier_releases() {
+    let mark = after(&enrolling()).standby.unwrap().in_sync_from.unwrap();
+    let steps = [
+        (
+            Change::PrepareReplacement(location(CEDAR)),
+            ReplicaStage::Preparing,
+            &["background_replacement"][..],
+        ),
+        (Change::ActivateReplacement, ReplicaStage::Following, &[]),
+        (
+            Change::EnrollReplacement { copy: CEDAR },
+            ReplicaStage::Enrolling,
+            &["enrolls_replacement"],
+        ),
+        (
+            mark_in_sync(CEDAR, 1),
+            ReplicaStage::InSync(mark),
+            &["enrolls_replacement", "replacement_in_sync_from"],
+        ),
+        (
+            Change::EnrollReplacement { copy: CEDAR },
+            ReplicaStage::InSync(mark),
+            &["enrolls_replacement", "replacement_in_sync_from"],
+        ),
+        (
+            claim(ASH, 1, false),
+            ReplicaStage::Enrolling,
+            &["enrolls_replacement"],
+        ),
+        (
+            Change::OrderReplacement,
+            ReplicaStage::Enrolling,
+            &["enrolls_replacement", "ordered_replacement"],
+        ),
+    ];
+    let mut changes = vec![add_standby(BIRCH, Mode::Sync), mark_in_sync(BIRCH, 1)];
+    for (change, stage, flags) in steps {
+        changes.push(change);
+        let record = after(&changes);
+        assert_eq!(record.replacement().unwrap().stage, stage, "{changes:?}");
+        let stored = serde_json::to_value(&record.standby).unwrap();
+        let mut keys = Vec::from_iter(stored.as_object().unwrap().keys());
+        keys.retain(|key| key.contains("replacement") && *key != "replacement");
+        keys.sort();
+        assert_eq!(keys, Vec::from_iter(flags), "{changes:?}");
+    }
+}
+
+#[test]
+fn the_replicas_are_listed_with_their_purposes_and_stages() {
+    use {ReplicaPurpose::*, ReplicaStage::*};
+    let listed = |changes: &[Change]| {
+        let record = after(changes);
+        Vec::from_iter(
+            record
+                .replicas()
+                .map(|it| (it.location.copy, it.purpose, it.stage)),
+        )
+    };
+    let in_sync = InSync(after(&enrolling()).standby.unwrap().in_sync_from.unwrap());
+    assert_eq!(
+        listed(&[add_standby(BIRCH, Mode::Async), start_move(FIRST, CEDAR)]),
+        [(BIRCH, Standby, Following), (CEDAR, Destination, Following)]
+    );
+    assert_eq!(
+        listed(&[add_standby(BIRCH, Mode::Sync)]),
+        [(BIRCH, Standby, Enrolling)]
+    );
+    assert_eq!(
+        listed(&enrolling()),
+        [
+            (BIRCH, Standby, in_sync),
+            (CEDAR, Replacement { is_ordered: false }, Enrolling)
+        ]
+    );
+    assert_eq!(
+        listed(&[enrolling(), vec![Change::RehomeStandby(None)]].concat()),
+        [(BIRCH, Standby, in_sync), (CEDAR, Retired, Enrolling)]
+    );
+}
+
+#[test]
 fn a_standby_that_guests_may_wait_for_keeps_its_stream_until_it_is_dismissed() {
     let cases = [
         (Change::ReplaceStandby { with: CEDAR }, BIRCH),
@@ -315,10 +397,18 @@ fn a_standby_that_guests_may_wait_for_keeps_its_stream_until_it_is_dismissed() {
     ];
     for (change, copy) in cases {
         let mut changes = [enrolling(), vec![mark_in_sync(CEDAR, 1), change]].concat();
-        assert!(after(&changes).replicas().any(|at| at.copy == copy));
+        assert!(
+            after(&changes)
+                .replica_locations()
+                .any(|at| at.copy == copy)
+        );
         assert_eq!(after(&changes).role(copy), Some(Role::Retired));
         changes.push(Change::Dismiss { copy });
-        assert!(after(&changes).replicas().all(|at| at.copy != copy));
+        assert!(
+            after(&changes)
+                .replica_locations()
+                .all(|at| at.copy != copy)
+        );
     }
 }
 

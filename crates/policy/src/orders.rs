@@ -148,7 +148,8 @@ fn replica_proofs(
     let Some(generation) = &cluster.catalog.generation else {
         return BTreeMap::new();
     };
-    let replicas = (records.iter()).flat_map(|record| record.replicas().map(|at| (record.id, at)));
+    let replicas =
+        (records.iter()).flat_map(|record| record.replica_locations().map(|at| (record.id, at)));
     replicas
         .filter(|(_, at)| {
             at.host == *host && cluster.copy_report(at).is_none_or(|it| it.proof.is_none())

@@ -381,7 +381,7 @@ impl State {
                         size_bytes: record.size_bytes,
                     }),
                     CopyState::Serving => {
-                        copy.notes.replicas = record.replicas().cloned().collect();
+                        copy.notes.replicas = record.replica_locations().cloned().collect();
                         self.standbys.extend(current_standbys(record));
                     }
                     _ => {}

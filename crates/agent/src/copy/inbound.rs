@@ -235,7 +235,9 @@ impl HandoffTarget for Receiver {
         let Some(record) = self.0.record_cache.record() else {
             return Duration::ZERO;
         };
-        let mut own = record.replicas().filter(|at| at.copy == self.0.id());
+        let mut own = record
+            .replica_locations()
+            .filter(|at| at.copy == self.0.id());
         let is_background = own.any(|own| record.is_background(own));
         let is_standby = !is_background && self.0.volume.replica().point().is_some();
         let mut pause = Duration::ZERO;

@@ -116,7 +116,7 @@ async fn fetch(copy: &LocalCopy, sums: &Arc<Checksums>, blocks: BlockRange) -> b
             .map_or(Vec::new(), |it| it.peers_unreadable());
         lacking.iter().all(|run| run.overlap(blocks).is_none())
     };
-    record.replicas().any(may_get_them)
+    record.replica_locations().any(may_get_them)
 }
 
 async fn fetch_from(

@@ -68,7 +68,8 @@ impl LocalCopy {
             if record.provisional.is_none() {
                 noted.gaps = record.gaps.overruled();
             }
-            let is_listed = |noted: &CopyLocation| record.replicas().any(|listed| listed == noted);
+            let is_listed =
+                |noted: &CopyLocation| record.replica_locations().any(|listed| listed == noted);
             let has_news = has_move_ended
                 || (record.backups.iter()).any(|it| it.state == BackupState::Beginning)
                 || record.abandoned_replicas().next().is_some()

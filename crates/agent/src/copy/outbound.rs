@@ -78,10 +78,13 @@ impl Streams {
     /// Starts and stops streams to match `record`. What cannot be done yet is left for the call
     /// that follows [`Streams::changed`].
     pub(super) fn reconcile(&mut self, record: &DiskRecord, machine: &CopyMachine) {
-        let wanted: Vec<_> = record.replicas().map(|replica| replica.copy).collect();
+        let wanted: Vec<_> = record
+            .replica_locations()
+            .map(|replica| replica.copy)
+            .collect();
         self.stop_all_but(&wanted);
         let was_holding_back = std::mem::take(&mut self.is_holding_back);
-        for replica in record.replicas() {
+        for replica in record.replica_locations() {
             let is_blocked = self.stopping.contains(&replica.copy) || self.cleanup.is_running();
             if !self.running.contains_key(&replica.copy) && !is_blocked {
                 if machine.may_start_stream(replica.copy, &self.states()) {
@@ -269,7 +272,7 @@ impl Streams {
         });
 
         if let Some(standby) = &record.standby
-            && standby.replacement.as_ref() == Some(to)
+            && standby.replacement_location() == Some(to)
         {
             let (copy, old) = (Arc::clone(copy), standby.location.clone());
             let comparison =

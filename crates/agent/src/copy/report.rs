@@ -130,8 +130,11 @@ impl LocalCopy {
         let mut differing = BTreeSet::from_iter(differing.map(|(replica, _)| *replica));
         // A roll call must hear of it too, and gives out no record before it has ended.
         let generation = *self.context.reports_to.lock();
-        let is_replica = (self.record_cache.record())
-            .is_none_or(|record| record.replicas().any(|at| at.copy == identity.copy));
+        let is_replica = (self.record_cache.record()).is_none_or(|record| {
+            record
+                .replica_locations()
+                .any(|at| at.copy == identity.copy)
+        });
         if is_replica && verify::must_tell_own_difference(self, generation) {
             differing.insert(identity.copy);
         }

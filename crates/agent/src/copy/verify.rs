@@ -78,7 +78,7 @@ async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified,
         .ok_or(VerifyError::NotServing)?;
     let mut compared = Vec::new();
     let (mut bytes_unreadable, mut is_alone) = (0, true);
-    for replica in record.replicas() {
+    for replica in record.replica_locations() {
         // The destination of a move that waits for its turn has been sent nothing.
         let mirror = copy.mirror(replica.copy);
         if (mirror.as_ref()).is_none_or(|mirror| !mirror.stats().is_waiting) {
@@ -267,7 +267,11 @@ pub(super) async fn store_differences(copy: &LocalCopy) {
     let Some(record) = copy.record_cache.record() else {
         return;
     };
-    let mirrors = Vec::from_iter(record.replicas().map(|at| (at.copy, copy.mirror(at.copy))));
+    let mirrors = Vec::from_iter(
+        record
+            .replica_locations()
+            .map(|at| (at.copy, copy.mirror(at.copy))),
+    );
     let current = move |stored: &[CopyId]| {
         let differing = mirrors.iter().filter(|(id, mirror)| match mirror {
             Some(mirror) => mirror.findings() > 0,
@@ -323,7 +327,8 @@ pub(super) fn must_tell_own_difference(copy: &LocalCopy, generation: u64) -> boo
 /// registry has never heard of it.
 pub(super) fn is_forgotten(record: &DiskRecord, replica: CopyId) -> bool {
     let retired = record.retired_copy(replica);
-    record.replicas().all(|at| at.copy != replica) && retired.is_none_or(Retired::is_expendable)
+    record.replica_locations().all(|at| at.copy != replica)
+        && retired.is_none_or(Retired::is_expendable)
 }
 
 /// Waits until `replica` durably has every block that it lacks now, for as long as it makes progress.

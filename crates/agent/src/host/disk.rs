@@ -187,7 +187,7 @@ impl Disk {
         let is_seed =
             |id| record.retired_copy(id).is_some_and(Retired::is_seed) && self.copy(id).is_some();
         let is_put_off = |id| {
-            record.replicas().any(|replica| replica.copy == id)
+            record.replica_locations().any(|replica| replica.copy == id)
                 && !record.retired.iter().any(|old| old.successor == Some(id))
                 && self.copy(id).is_none()
                 && *self.called.lock() != Some(id)

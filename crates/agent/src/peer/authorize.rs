@@ -247,7 +247,9 @@ impl PeerAuthorizer {
             }
             PeerRequest::Attachments { from, ref list } => {
                 let may_tell = |record: &DiskRecord| {
-                    record.replicas().any(|replica| replica.copy == copy.id())
+                    record
+                        .replica_locations()
+                        .any(|replica| replica.copy == copy.id())
                         && is_owner(peer, from, record)
                 };
                 let record = self.record(&disk, may_tell).await?;

@@ -606,8 +606,11 @@ impl Index {
             ),
             (
                 &mut self.reusing,
-                (record.retired.iter().filter(|old| old.owned.is_some()))
-                    .any(|old| record.replicas().any(|at| at.host == old.location.host)),
+                (record.retired.iter().filter(|old| old.owned.is_some())).any(|old| {
+                    record
+                        .replica_locations()
+                        .any(|at| at.host == old.location.host)
+                }),
             ),
             (
                 &mut self.retaining,

@@ -397,7 +397,7 @@ impl Outcome {
                 if let Some(reason) = standbys::replacement_obstacle(cluster, record) {
                     self.blocked.entry(record.id).or_insert(reason);
                 }
-                let replacing = record.standby.iter().flat_map(|it| &it.replacement);
+                let replacing = record.replacement().into_iter().map(|it| it.location);
                 replacements.extend(replacing.map(|at| {
                     // Silence is the replacement's fault only if the owner is in a state to send.
                     let is_failing =

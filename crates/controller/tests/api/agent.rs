@@ -356,7 +356,8 @@ impl State {
                 let unlisted = sync.and_then(|standby| match standby.in_sync_from {
                     None => Some(&standby.location),
                     Some(_) => (standby.enrolled_replacement())
-                        .filter(|_| standby.replacement_in_sync_from.is_none()),
+                        .filter(|it| it.mark().is_none())
+                        .map(|it| it.location),
                 });
                 let is_listed = record
                     .standby
@@ -545,7 +546,7 @@ fn follow_record(copy: &mut CopyReport, record: &DiskRecord, role: Role) {
         && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest, copy.kept);
     match role {
         Role::Owner if copy.state == CopyState::Serving => {
-            copy.notes.replicas = record.replicas().cloned().collect();
+            copy.notes.replicas = record.replica_locations().cloned().collect();
         }
         Role::Standby | Role::Incoming if gets_stream && copy.furthest.epoch < record.epoch => {
             enter_epoch(copy, record.epoch);

@@ -251,17 +251,8 @@ fn enlarge(backup: &mut Value, model: &DiskRecord) {
         record.name = name(&format!("disk-{index:05}"));
         record.owner = location(index);
         record.vm = Some(format!("vm-{:05}", index / 2));
-        record.standby = (index < STANDBYS).then(|| tidewater_ownership::Standby {
-            location: location(index + 40),
-            mode: Mode::Async,
-            in_sync_from: None,
-            replacement: None,
-            background_replacement: false,
-            ordered_replacement: false,
-            enrolls_replacement: false,
-            replacement_in_sync_from: None,
-            is_excused: false,
-        });
+        record.standby = (index < STANDBYS)
+            .then(|| tidewater_ownership::Standby::new(location(index + 40), Mode::Async));
         entries.insert(format!("name/{}", record.name), json!(record.id));
         entries.insert(format!("disk/{}", record.id), json!(record));
     }

@@ -281,7 +281,15 @@ async fn cancelling_again_leaves_a_later_evacuation_alone(cluster: Cluster) {
             .iter_mut()
             .for_each(|standby| standby.caught_up = false)
     });
-    let replacement = async || cluster.record("db").await.standby.unwrap().replacement;
+    let replacement = async || {
+        cluster
+            .record("db")
+            .await
+            .standby
+            .unwrap()
+            .replacement_location()
+            .cloned()
+    };
     let first = cluster.client.evacuate(&of("birch")).await.unwrap().id;
     cluster.client.cancel_evacuation(&first).await.unwrap();
     assert_eq!(replacement().await, None);

@@ -284,7 +284,7 @@ async fn a_vm_is_recovered_from_a_point_that_a_replacement_has_a_part_in(cluster
     let from = until(recover).await.recovered_from.unwrap();
     assert_eq!(from.host.as_str(), "birch");
     let standby = cluster.record(DISKS[1]).await.standby.unwrap();
-    assert!(standby.replacement.is_some());
+    assert!(standby.replacement().is_some());
 }
 
 async fn a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk(mut cluster: Cluster) {

@@ -701,7 +701,7 @@ async fn a_removed_standbys_enrolled_replacement_keeps_its_stream_too(cluster: C
     cluster.client.evacuate(&request).await.unwrap();
     let replacement = until(async || {
         let standby = cluster.record("db").await.standby?;
-        Some(standby.enrolled_replacement()?.copy)
+        Some(standby.enrolled_replacement()?.location.copy)
     })
     .await;
     cluster.client.remove_standby(&name("db")).await.unwrap();

@@ -188,7 +188,7 @@ async fn a_vm_on_two_hosts_has_only_its_dead_standby_replaced(mut cluster: Clust
     cluster.standby_until(DISKS[1], is_being_mended).await;
 
     let standby = cluster.record(DISKS[0]).await.standby.unwrap();
-    assert_eq!((standby.location, standby.replacement), (sound, None));
+    assert_eq!((&standby.location, standby.replacement()), (&sound, None));
     until_mended(&cluster, &DISKS[1..]).await;
 }
 

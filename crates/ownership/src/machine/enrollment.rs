@@ -14,7 +14,7 @@ use std::time::Duration;
 use super::ownership::Event;
 use super::{Context, Effect, Situation, StreamState};
 use crate::ids::{CopyId, Epoch, Position};
-use crate::record::DiskRecord;
+use crate::record::{DiskRecord, Replica};
 
 /// Work that the enrollment waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -86,7 +86,8 @@ impl Enrollment {
                 && standby.is_to_be_awaited()
                 && !is_lost(standby.location.copy)
         });
-        let replacement = standby.and_then(|standby| Some(standby.enrolled_replacement()?.copy));
+        let replacement =
+            standby.and_then(|standby| Some(standby.enrolled_replacement()?.location.copy));
         let is_in_vain = |(awaited, _)| {
             standby.is_none_or(|standby| standby.location.copy != awaited)
                 || (self.replacement).is_some_and(|copy| replacement != Some(copy) || is_lost(copy))
@@ -104,12 +105,16 @@ impl Enrollment {
         let Some(epoch) = context.ownership.serving() else {
             return;
         };
-        let is_listed = |mark: Option<Position>| mark.is_some_and(|mark| mark.epoch == epoch);
-        let unlisted = match is_listed(standby.in_sync_from) {
-            false => Some(standby.location.copy),
-            true => replacement.filter(|_| !is_listed(standby.replacement_in_sync_from)),
+        // The standby comes first, because its replacement can be marked only after it.
+        let is_unlisted =
+            |it: &Replica| it.is_enrolled() && it.mark().is_none_or(|mark| mark.epoch != epoch);
+        let Some(copy) = standby
+            .replicas()
+            .find(is_unlisted)
+            .map(|it| it.location.copy)
+        else {
+            return;
         };
-        let Some(copy) = unlisted else { return };
         if self.phase != Phase::Idle || situation.stream(copy) != StreamState::CaughtUp {
             return;
         }

@@ -198,7 +198,7 @@ impl CopyMachine {
     pub fn sync_standbys_that_may_slow_guest(&self, situation: &Situation) -> Vec<CopyId> {
         let standby = (situation.record.standby.iter())
             .filter(|standby| standby.mode == Mode::Sync && self.ownership.is_live());
-        let locations = standby.flat_map(|it| [&it.location].into_iter().chain(&it.replacement));
+        let locations = standby.flat_map(|it| it.replicas().map(|it| it.location));
         let copies = locations.map(|location| location.copy);
         Vec::from_iter(copies.filter(|copy| situation.stream(*copy) != StreamState::Lost))
     }

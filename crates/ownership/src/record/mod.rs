@@ -3,6 +3,7 @@
 //! This module only reads records. The rules that change them are in the `rules` module.
 
 mod moves;
+mod replicas;
 mod retired;
 
 use std::path::PathBuf;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_version::Ignored;
 
 pub use self::moves::{Move, MoveStats, Outcome};
+pub use self::replicas::{Replica, ReplicaPurpose, ReplicaStage, Standby};
 pub use self::retired::{KeepReason, Retired};
 use crate::attachments::Attachments;
 use crate::backups::Backup;
@@ -205,51 +207,6 @@ pub struct CopyLocation {
     pub host: HostName,
     /// The copy's id.
     pub copy: CopyId,
-}
-
-/// A replica that the owner keeps current, so that it can replace the owner.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Standby {
-    /// The standby's copy.
-    pub location: CopyLocation,
-    /// Whether guests' writes are meant to wait for the standby.
-    pub mode: Mode,
-    /// The in-sync mark. While it is set, the standby holds every acknowledged write, and has
-    /// reached at least this position. Every change of epoch clears it.
-    pub in_sync_from: Option<Position>,
-    /// A copy on another host that is being seeded. It becomes the standby once it has a recovery
-    /// point.
-    pub replacement: Option<CopyLocation>,
-    /// Whether the replacement is only being prepared. It is then sent to as a background move's
-    /// destination is, and does not yet become the standby.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub background_replacement: bool,
-    /// Whether an operator has asked for the replacement, so that it is wanted although the standby is sound.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub ordered_replacement: bool,
-    /// Whether the owner is to make guests wait for the replacement too, and then mark it as in sync.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub enrolls_replacement: bool,
-    /// The replacement's in-sync mark. A standby that is in sync gives way only to a replacement that
-    /// has this mark. It is cleared together with the standby's own.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub replacement_in_sync_from: Option<Position>,
-    /// Whether the standby's host is away for a planned reboot, or is about to be. The owner goes on sending to it,
-    /// but releases the guests that wait for it, exactly as if it were lost.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_excused: bool,
-}
-
-impl Standby {
-    /// Returns whether the owner is to make guests wait for the standby, once that has caught up.
-    pub fn is_to_be_awaited(&self) -> bool {
-        self.mode == Mode::Sync && !self.is_excused
-    }
-
-    /// Returns the replacement, if the owner is to make guests wait for it.
-    pub fn enrolled_replacement(&self) -> Option<&CopyLocation> {
-        (self.replacement.as_ref()).filter(|_| self.enrolls_replacement)
-    }
 }
 
 /// How closely a standby follows the owner.
@@ -468,25 +425,9 @@ impl DiskRecord {
         hosts.any(|named| named.as_str() == host)
     }
 
-    /// Returns the standby and its replacement, where they exist.
-    pub fn standby_locations(&self) -> impl Iterator<Item = &CopyLocation> {
-        self.standby
-            .iter()
-            .flat_map(|standby| std::iter::once(&standby.location).chain(&standby.replacement))
-    }
-
     /// Returns whether the standby must keep a point in common with the standbys of other disks.
     pub fn needs_common_point(&self) -> bool {
         self.protected_with.len() > 1
-    }
-
-    /// Returns the copies that the owner mirrors its writes to.
-    pub fn replicas(&self) -> impl Iterator<Item = &CopyLocation> {
-        let job = self
-            .moving
-            .iter()
-            .filter(|job| job.admitted && !self.is_promotion(job));
-        (self.standby_locations().chain(job.map(|job| &job.to))).chain(self.awaited_copies())
     }
 
     /// Returns the retired standbys that guests may still be waiting for.
@@ -509,20 +450,6 @@ impl DiskRecord {
     /// Returns the disk's move, unless that is only a background move.
     pub fn foreground_move(&self) -> Option<&Move> {
         self.moving.as_ref().filter(|job| !job.background)
-    }
-
-    /// Returns the standby's replacement, if it is only being prepared.
-    pub fn background_replacement(&self) -> Option<&CopyLocation> {
-        let standby = self.standby.as_ref()?;
-        (standby.replacement.as_ref()).filter(|_| standby.background_replacement)
-    }
-
-    /// Returns whether the stream to `replica` has the lowest priority. The stream to the standby never
-    /// has, even if a background move goes there.
-    pub fn is_background(&self, replica: &CopyLocation) -> bool {
-        let is_prepared = |job: &Move| job.background && !self.is_promotion(job);
-        (self.moving.as_ref()).is_some_and(|job| job.to == *replica && is_prepared(job))
-            || self.background_replacement() == Some(replica)
     }
 
     /// Returns the standby, if it is listed as holding every acknowledged write.

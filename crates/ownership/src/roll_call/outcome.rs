@@ -51,7 +51,7 @@ impl DiskRecord {
         self.start(&mut next, chosen, true, call);
         if chosen.location != self.owner {
             // These were the replicas of another owner, so `chosen` does not know what they lack.
-            let replicas: Vec<_> = next.replicas().cloned().collect();
+            let replicas: Vec<_> = next.replica_locations().cloned().collect();
             for replica in replicas {
                 next.keep_copy(&replica, self.epoch, KeepReason::AheadOfOwner, call);
             }
@@ -161,7 +161,7 @@ impl DiskRecord {
             }
             // A replica may have stored an attachment that the owner never heard of. Its number must not
             // be issued again.
-            for replica in self.replicas().filter_map(|at| call.answer(at)) {
+            for replica in self.replica_locations().filter_map(|at| call.answer(at)) {
                 next.adopt_attachments(&replica.attachments);
             }
             // A fence is confirmed only once the owner has stored it.
@@ -252,7 +252,8 @@ impl DiskRecord {
     fn approve(&mut self, owner: &Answer, is_overruled: bool) {
         self.approved = Some(owner.doubt.unwrap_or_default());
         self.reached = owner.position;
-        let may_be_ahead = is_overruled || (owner.has_owned() && self.replicas().next().is_some());
+        let may_be_ahead =
+            is_overruled || (owner.has_owned() && self.replica_locations().next().is_some());
         if may_be_ahead {
             let mut after = owner.position;
             if owner.has_owned() && owner.doubt.is_none() {
@@ -369,7 +370,7 @@ impl DiskRecord {
         let Some(standby) = &mut next.standby else {
             return;
         };
-        standby.replacement_in_sync_from = None;
+        standby.unmark_replacement();
         if owner.is_none() && self.rebuilding.is_some() {
             // No exchange can follow a record in which the owner is being rebuilt.
             return;
@@ -469,7 +470,10 @@ impl DiskRecord {
     }
 
     fn learn_from_replicas(&mut self, call: &RollCall) {
-        let replicas: Vec<_> = self.replicas().filter_map(|at| call.answer(at)).collect();
+        let replicas: Vec<_> = self
+            .replica_locations()
+            .filter_map(|at| call.answer(at))
+            .collect();
         for replica in replicas {
             self.learn_from(replica);
         }

@@ -166,7 +166,7 @@ impl DiskRecord {
         let may_be_forgotten = self.provisional.is_some() && owner.may_have_handed_over();
         owner.location == self.owner
             && self.mark() >= owner.notes.seen
-            && self.replicas().all(|replica| replica != noted)
+            && self.replica_locations().all(|replica| replica != noted)
             && !may_be_forgotten
     }
 
@@ -202,7 +202,11 @@ impl DiskRecord {
         // An owner that lacks the present record may have gone back to before it noted such a replica.
         let is_uninformed = owner.is_some_and(|owner| owner.notes.seen < self.mark());
         let abandoned = self.abandoned_replicas().filter(|_| is_uninformed);
-        let asked: Vec<_> = self.replicas().chain(dropped).chain(abandoned).collect();
+        let asked: Vec<_> = self
+            .replica_locations()
+            .chain(dropped)
+            .chain(abandoned)
+            .collect();
         let silent: Vec<_> = asked
             .iter()
             .filter(|location| attendance(location) == Attendance::Silent)

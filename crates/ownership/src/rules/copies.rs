@@ -111,7 +111,8 @@ impl DiskRecord {
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
         require(
-            self.replicas().any(|replica| replica == location) && !self.is_awaited(location.copy),
+            self.replica_locations().any(|replica| replica == location)
+                && !self.is_awaited(location.copy),
             Refusal::Copy(location.copy),
         )?;
         self.replace_copy(location, replacement)?;
@@ -129,19 +130,7 @@ impl DiskRecord {
             self.owner.copy = new;
         }
         if let Some(standby) = &mut self.standby {
-            if standby.location == *old {
-                standby.location.copy = new;
-                standby.in_sync_from = None;
-                standby.replacement_in_sync_from = None;
-            }
-            if let Some(replacement) = standby
-                .replacement
-                .as_mut()
-                .filter(|location| *location == old)
-            {
-                replacement.copy = new;
-                standby.replacement_in_sync_from = None;
-            }
+            standby.replace_copy(old, new);
         }
         if let Some(job) = &mut self.moving {
             if job.to == *old {

@@ -82,7 +82,7 @@ impl DiskRecord {
             });
         }
         // The former owner may have sent a replacement writes that it could no longer acknowledge.
-        let replacement = self.standby_mut()?.replacement.clone();
+        let replacement = self.standby_mut()?.replacement_location().cloned();
         self.rehome_standby(None, now)?;
         if let Some(replacement) = replacement.filter(|_| is_provisional) {
             // If the standby was no longer in sync, those writes were acknowledged.

@@ -12,7 +12,7 @@ mod moves;
 mod standbys;
 
 use crate::change::Change;
-use crate::record::{DiskRecord, Move, Outcome, UnixSeconds};
+use crate::record::{DiskRecord, Move, Outcome, ReplicaStage, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 /// The result of a change that a record has accepted.
@@ -130,14 +130,10 @@ impl DiskRecord {
             Change::RehomeStandby(to) => self.rehome_standby(to.as_ref(), now)?,
             Change::PrepareReplacement(to) => {
                 self.rehome_standby(Some(to), now)?;
-                self.standby_mut()?.background_replacement = true;
+                (self.standby_mut()?).advance_replacement(|_| ReplicaStage::Preparing);
             }
-            Change::ActivateReplacement => self.standby_mut()?.background_replacement = false,
-            Change::OrderReplacement => {
-                let standby = self.standby_mut()?;
-                standby.background_replacement = false;
-                standby.ordered_replacement = standby.replacement.is_some();
-            }
+            Change::ActivateReplacement => self.standby_mut()?.activate_replacement(),
+            Change::OrderReplacement => self.standby_mut()?.order_replacement(),
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
             Change::EnrollReplacement { copy } => self.enroll_replacement(*copy)?,
             Change::AbandonStandby { with } => self.abandon_standby(*with, now)?,

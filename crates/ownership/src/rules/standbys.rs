@@ -2,7 +2,7 @@
 //! removing it, and rebuilding an owner from it.
 
 use crate::ids::{CopyId, Position};
-use crate::record::{CopyLocation, DiskRecord, Mode, Standby, UnixSeconds};
+use crate::record::{CopyLocation, DiskRecord, Mode, Replica, ReplicaStage, Standby, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
@@ -16,18 +16,7 @@ impl DiskRecord {
             return Err(Refusal::HasStandby(standby.location.host.clone()));
         }
         self.expect_room_for(location)?;
-        let location = location.clone();
-        self.standby = Some(Standby {
-            location,
-            mode,
-            in_sync_from: None,
-            replacement: None,
-            background_replacement: false,
-            ordered_replacement: false,
-            enrolls_replacement: false,
-            replacement_in_sync_from: None,
-            is_excused: false,
-        });
+        self.standby = Some(Standby::new(location.clone(), mode));
         Ok(())
     }
 
@@ -40,13 +29,12 @@ impl DiskRecord {
         require(self.owner.copy == owner, Refusal::Copy(owner))?;
         self.expect_epoch(from.epoch)?;
         let listed = self.standby_mut()?;
-        if listed
-            .enrolled_replacement()
-            .is_some_and(|at| at.copy == standby)
+        if let Some(new) = (listed.enrolled_replacement()).filter(|it| it.location.copy == standby)
         {
             // The owner notes only the last copy that it has had marked, and that must be the replacement.
             require(listed.in_sync_from.is_some(), Refusal::OutOfSync)?;
-            listed.replacement_in_sync_from = listed.replacement_in_sync_from.max(Some(from));
+            let from = new.mark().map_or(from, |earlier| earlier.max(from));
+            listed.advance_replacement(|_| ReplicaStage::InSync(from));
             return Ok(());
         }
         let is_sync = listed.location.copy == standby && listed.mode == Mode::Sync;
@@ -68,24 +56,28 @@ impl DiskRecord {
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
         let standby = self.standby_mut()?;
-        let is_awaited = standby.enrolls_replacement;
-        if let Some(old) = standby.take_replacement() {
+        let is_awaited = standby.enrolled_replacement().is_some();
+        if let Some(old) = standby.set_replacement(None) {
             let retired = self.retire(old, None, now);
             (retired.discard, retired.is_awaited) = (true, is_awaited);
         }
         if let Some(to) = to {
             self.expect_room_for(to)?;
         }
-        self.standby_mut()?.replacement = to.cloned();
+        self.standby_mut()?.set_replacement(to.cloned());
         Ok(())
     }
 
     pub(super) fn enroll_replacement(&mut self, copy: CopyId) -> Result<(), Refusal> {
         let standby = self.standby_mut()?;
-        let is_listed = (standby.replacement.as_ref()).is_some_and(|at| at.copy == copy);
+        let is_listed = standby
+            .replacement_location()
+            .is_some_and(|at| at.copy == copy);
         require(is_listed && standby.mode == Mode::Sync, Refusal::Copy(copy))?;
-        standby.background_replacement = false;
-        standby.enrolls_replacement = true;
+        standby.advance_replacement(|stage| match stage {
+            ReplicaStage::InSync(_) => stage,
+            _ => ReplicaStage::Enrolling,
+        });
         Ok(())
     }
 
@@ -99,10 +91,10 @@ impl DiskRecord {
         // A rebuild relies on the fence at the old standby, which guests would stop waiting for.
         require(self.rebuilding.is_none(), Refusal::Copy(with))?;
         let old = self.standby_mut()?.clone();
-        if let Some(replacement) = &old.replacement {
+        if let Some(replacement) = old.replacement_location() {
             self.expect_no_difference(replacement)?;
         }
-        let mark = old.replacement_in_sync_from;
+        let mark = old.replacement().and_then(Replica::mark);
         require(
             old.in_sync_from.is_none() || mark.is_some(),
             Refusal::OutOfSync,
@@ -121,7 +113,7 @@ impl DiskRecord {
     ) -> Result<(), Refusal> {
         self.expect_no_promotion()?;
         let standby = self.standby_mut()?;
-        let new = standby.take_replacement().filter(|at| at.copy == with);
+        let new = standby.set_replacement(None).filter(|at| at.copy == with);
         let old = std::mem::replace(&mut standby.location, new.ok_or(Refusal::Copy(with))?);
         standby.in_sync_from = None;
         // Only an evacuation or its return replaces a standby, so this one may be wanted again.
@@ -146,7 +138,8 @@ impl DiskRecord {
     pub(crate) fn dismiss_needless_standbys(&mut self, owner: &CopyLocation) {
         let has_owner = self.owner == *owner && !self.deleted;
         for awaited in Vec::from_iter(self.awaited_copies().cloned()) {
-            let is_alone = (self.replicas()).all(|at| *at == awaited || at.host != awaited.host);
+            let is_alone =
+                (self.replica_locations()).all(|at| *at == awaited || at.host != awaited.host);
             if let Ok(retired) = self.retired_mut(awaited.copy) {
                 retired.is_awaited = has_owner && is_alone && retired.kept.is_none();
             }
@@ -180,8 +173,7 @@ impl DiskRecord {
 
     pub(crate) fn clear_in_sync(&mut self) {
         if let Some(standby) = &mut self.standby {
-            standby.in_sync_from = None;
-            standby.replacement_in_sync_from = None;
+            standby.unmark();
         }
     }
 
@@ -194,16 +186,5 @@ impl DiskRecord {
 
     pub(super) fn standby_mut(&mut self) -> Result<&mut Standby, Refusal> {
         self.standby.as_mut().ok_or(Refusal::NoStandby)
-    }
-}
-
-impl Standby {
-    /// Removes the replacement, and all that is said about it.
-    fn take_replacement(&mut self) -> Option<CopyLocation> {
-        self.background_replacement = false;
-        self.ordered_replacement = false;
-        self.enrolls_replacement = false;
-        self.replacement_in_sync_from = None;
-        self.replacement.take()
     }
 }

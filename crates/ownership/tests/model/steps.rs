@@ -330,7 +330,7 @@ impl World {
         let record = self.registry.version(version);
         let mut choices = vec![[false; 4]];
         for replica in record
-            .replicas()
+            .replica_locations()
             .filter(|replica| self[replica.copy].takes_data_from(copy))
         {
             for mut is_caught_up in choices.clone() {

@@ -45,7 +45,7 @@ impl LocalCopy {
         self.kept = self.kept.or(record.keep_reason(self.id));
         let is_owner =
             is_named_owner && self.memory.has_opened && record.epoch == self.machine.epochs().won;
-        let is_listed = |noted: &_| record.replicas().any(|listed| listed == noted);
+        let is_listed = |noted: &_| record.replica_locations().any(|listed| listed == noted);
         let notes = &mut self.notes;
         if record.provisional.is_none() {
             notes.gaps = record.gaps.overruled();
@@ -158,7 +158,7 @@ impl World {
             && theirs.owner.copy == source
             // A provisional record allows no new stream, but a copy not in doubt may have an old one.
             && !(theirs.provisional.is_some() && to.is_in_doubt)
-            && theirs.replicas().any(|listed| listed.copy == replica)
+            && theirs.replica_locations().any(|listed| listed.copy == replica)
             && !ours.gaps.contain(to.furthest(ours))
             && to.position.epoch <= epoch.max(theirs.epoch)
             && to.machine.accepts_stream(epoch)
@@ -220,7 +220,7 @@ impl World {
     /// standby's own, or else its replacement's. `machine/enrollment.rs` in this crate.
     pub(crate) fn enroll_again(&mut self, owner: CopyId, scenario: &Scenario) -> Option<()> {
         let listed = self.record_at(owner)?.standby.as_ref()?;
-        let enrolled = listed.enrolled_replacement().map(|at| at.copy);
+        let enrolled = listed.enrolled_replacement().map(|it| it.location.copy);
         let copy = self.copy(owner);
         let (memory, epoch) = (&copy.memory, copy.machine.epochs().won);
         let is_due = memory.awaited == Some(listed.location.copy)
@@ -230,7 +230,9 @@ impl World {
         let is_listed = |mark: Option<Position>| mark.is_some_and(|mark| mark.epoch == epoch);
         let standby = match is_listed(listed.in_sync_from) {
             false => listed.location.copy,
-            true => enrolled.filter(|_| !is_listed(listed.replacement_in_sync_from))?,
+            true => {
+                enrolled.filter(|_| !is_listed(listed.replacement().and_then(|it| it.mark())))?
+            }
         };
         // The confirmation needs every standby that guests wait for.
         let awaited = Vec::from_iter(copy.awaited().chain([standby]));

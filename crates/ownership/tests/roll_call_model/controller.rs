@@ -258,17 +258,22 @@ impl World {
             Order::RemoveStandby => Change::RemoveStandby,
             Order::Rehome(host) => Change::RehomeStandby(Some(location(host, self.new_copy_id()))),
             Order::ReplaceStandby => {
-                let with = record.standby.as_ref()?.replacement.as_ref()?.copy;
+                let with = record.standby.as_ref()?.replacement_location()?.copy;
                 let (_, owner) = self.find(record.owner.copy)?;
                 let is_caught_up = self.find(with)?.1.position == owner.position;
                 (is_caught_up && self.can_answer(owner))
                     .then_some(Change::AbandonStandby { with })?
             }
             Order::EnrollReplacement => Change::EnrollReplacement {
-                copy: record.standby.as_ref()?.replacement.as_ref()?.copy,
+                copy: record.standby.as_ref()?.replacement_location()?.copy,
             },
             Order::Exchange => {
-                let with = record.standby.as_ref()?.enrolled_replacement()?.copy;
+                let with = record
+                    .standby
+                    .as_ref()?
+                    .enrolled_replacement()?
+                    .location
+                    .copy;
                 record.in_sync().map(|_| Change::ReplaceStandby { with })?
             }
             Order::CallOffReplacement => Change::RehomeStandby(None),
@@ -293,8 +298,11 @@ impl World {
         let owner = self.find(record.owner.copy);
         if owner.is_none_or(|(_, owner)| !record.approves_owner(owner.doubt())) {
             let after = self.record.clone()?;
-            for replica in record.replicas() {
-                if after.replicas().all(|remaining| remaining != replica) {
+            for replica in record.replica_locations() {
+                if after
+                    .replica_locations()
+                    .all(|remaining| remaining != replica)
+                {
                     let keep = Change::Keep {
                         location: replica.clone(),
                         owned: record.epoch,

@@ -252,7 +252,10 @@ impl World {
         scenario: &Scenario,
     ) {
         let (mut writes, mut fences) = (0, 0);
-        let listed = self.record.iter().flat_map(|record| record.replicas());
+        let listed = self
+            .record
+            .iter()
+            .flat_map(|record| record.replica_locations());
         let listed = listed.filter(|_| !scenario.has_unreadable_copies);
         let listed = Vec::from_iter(listed.map(|replica| replica.copy));
         for (id, host) in self.hosts.iter_mut().enumerate() {

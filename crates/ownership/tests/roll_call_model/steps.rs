@@ -113,7 +113,10 @@ impl World {
             steps.push((Step::AbandonHandoff(id), due_if(is_hopeless)));
         }
         if memory.has_opened {
-            let replicas = self.record_at(id).into_iter().flat_map(|at| at.replicas());
+            let replicas = self
+                .record_at(id)
+                .into_iter()
+                .flat_map(|at| at.replica_locations());
             steps.extend(replicas.map(|replica| {
                 let (source, replica) = (id, replica.copy);
                 (Step::Mirror { source, replica }, Kind::Due)

@@ -186,9 +186,8 @@ fn settled_way(
 ) -> Option<Way> {
     let mut spaces = cluster.host_status(host)?.space.iter();
     let begun = spaces.find_map(|it| Some((it.drive?, it.arriving.get(&copy.copy)?)));
-    let is_replaced = (record.standby.as_ref()).is_some_and(|it| {
-        it.location.copy == copy.copy && it.replacement.is_some() && !it.background_replacement
-    });
+    let is_replaced = (record.standby.as_ref())
+        .is_some_and(|it| it.location.copy == copy.copy && record.active_replacement().is_some());
     if is_replaced || (role == Role::Owner && is_leaving(cluster, record)) {
         return Some(Way::OtherHost);
     } else if role == Role::Incoming || record.foreground_move().is_some() {

@@ -22,8 +22,10 @@ pub(super) fn keep_dropped_replicas(
             before.in_sync().is_none()
         }
     };
-    let dropped = before.replicas().filter(|replica| {
-        after.replicas().all(|remaining| remaining != *replica)
+    let dropped = before.replica_locations().filter(|replica| {
+        after
+            .replica_locations()
+            .all(|remaining| remaining != *replica)
             && flaws(cluster, before, &before.owner).any(Flaw::may_have_lost_writes)
             && is_needed(replica)
             && after.keep_reason(replica.copy).is_none()
@@ -43,7 +45,7 @@ pub(super) fn keep_unused_seeds(
     let is_newly_kept = |at: &&CopyLocation| after.keep_reason(at.copy).is_some();
     let has_kept_heir = |old: &&Retired| {
         before
-            .replicas()
+            .replica_locations()
             .filter(is_newly_kept)
             .any(|at| at.host == old.location.host)
     };
@@ -83,7 +85,9 @@ pub(super) fn spare_unused_seeds(
         seed.is_seed()
             && !after.deleted
             && is_untouched_seed(cluster, before, seed)
-            && after.replicas().all(|at| at.host != seed.location.host)
+            && after
+                .replica_locations()
+                .all(|at| at.host != seed.location.host)
     };
     let spare = |seed: &Retired| Change::Spare {
         copy: seed.location.copy,
@@ -151,7 +155,7 @@ fn has_empty_heir(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> bool
     let is_empty = |replica: &CopyLocation| {
         (cluster.copy_report(replica)).is_none_or(|copy| copy.furthest == Position::default())
     };
-    (record.replicas()).any(|at| at.host == old.location.host && is_empty(at))
+    (record.replica_locations()).any(|at| at.host == old.location.host && is_empty(at))
 }
 
 /// Whether `old` is a former owner that its host still has, while the replica there has received nothing.

@@ -27,7 +27,7 @@ pub(super) fn expect_survivors(
     if let Some((old, new)) = before.standby.as_ref().zip(after.standby.as_ref()) {
         // A standby whose host has been removed protects nothing, so any replacement is better.
         let is_abandoned = (ordered.iter()).any(|it| matches!(it, Change::AbandonStandby { .. }));
-        if old.replacement.as_ref() == Some(&new.location) && !is_abandoned {
+        if old.replacement_location() == Some(&new.location) && !is_abandoned {
             update = rely_on(cluster, update, before, &new.location, &old.location)?;
         } else if new.is_excused && !old.is_excused {
             update = rely_on(cluster, update, before, &before.owner, &new.location)?;

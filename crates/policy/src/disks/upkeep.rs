@@ -54,8 +54,8 @@ pub(crate) fn reported_differences(
     let reported = (cluster.host_status(host).into_iter()).flat_map(|status| &status.differing);
     reported.filter_map(move |found| {
         let record = cluster.catalog.disks.get(&found.disk)?;
-        let is_own =
-            (record.replicas()).any(|at| at.copy == found.replica && says_it_differs(cluster, at));
+        let is_own = (record.replica_locations())
+            .any(|at| at.copy == found.replica && says_it_differs(cluster, at));
         if found.owner == found.replica && !is_own {
             let own = (record.retired_copy(found.replica))
                 .filter(|it| it.location.host == *host && it.is_expendable())?;

@@ -96,7 +96,7 @@ pub(crate) fn of_move(cluster: &Cluster, record: &DiskRecord) -> Option<(Bottlen
 
 /// Likewise for the standby that is to replace the disk's present one.
 pub(crate) fn of_new_standby(cluster: &Cluster, record: &DiskRecord) -> Option<(Bottleneck, u64)> {
-    let new = record.standby.as_ref()?.replacement.as_ref()?;
+    let new = record.standby.as_ref()?.replacement_location()?;
     let report = standbys::standby_report(cluster, record, new)?;
     let found = locate(cluster, report.waits_for?, &record.owner.host, &new.host)?;
     Some((found, report.bytes_remaining))

@@ -317,8 +317,3 @@ pub fn point_taken_at(cluster: &Cluster, standby: &CopyLocation) -> Option<Times
         .point_taken_at
         .map(clock::from_unix_millis)
 }
-
-pub fn active_replacement(record: &DiskRecord) -> Option<&CopyLocation> {
-    let standby = record.standby.as_ref()?;
-    (standby.replacement.as_ref()).filter(|_| !standby.background_replacement)
-}

@@ -10,9 +10,7 @@ use tidewater_cluster::{Cluster, reported_copies};
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired, Role};
 
 use super::proofs;
-use super::standbys::{
-    active_replacement, is_caught_up, is_out_of_service, is_seeding, standby_error, standby_report,
-};
+use super::standbys::{is_caught_up, is_out_of_service, is_seeding, standby_error, standby_report};
 
 /// The records of the unit that `record` belongs to, including its own. A disk that has left the unit is
 /// not among them, even if `record` still lists it.
@@ -31,7 +29,7 @@ pub fn standbys_host<'a>(
 ) -> Option<&'a HostName> {
     let mut counts = BTreeMap::<&HostName, (usize, usize)>::new();
     for record in records {
-        match (active_replacement(record), &record.standby) {
+        match (record.active_replacement(), &record.standby) {
             (Some(new), _) => counts.entry(&new.host).or_default().0 += 1,
             (None, Some(standby)) => counts.entry(&standby.location.host).or_default().1 += 1,
             (None, None) => {}

@@ -81,7 +81,9 @@ pub(crate) fn limps(cluster: &Cluster, record: &DiskRecord, replica: &CopyLocati
 
 /// The hosts that the disk's copies should leave and stay away from, if any other will do.
 pub(crate) fn avoided_hosts(cluster: &Cluster, record: &DiskRecord) -> Vec<HostName> {
-    let limping = record.replicas().filter(|at| limps(cluster, record, at));
+    let limping = record
+        .replica_locations()
+        .filter(|at| limps(cluster, record, at));
     let hosts = limping
         .map(|at| &at.host)
         .chain(slow_peers(cluster, record));
@@ -103,7 +105,7 @@ pub(crate) fn unreached_hosts(cluster: &Cluster, record: &DiskRecord) -> Vec<(Ho
 
 /// Why the copy of the disk that is bound for `to` should go elsewhere, if it should.
 pub(crate) fn why_leave(cluster: &Cluster, record: &DiskRecord, to: &HostName) -> Option<Unfit> {
-    let ailment = match record.replicas().find(|at| at.host == *to) {
+    let ailment = match record.replica_locations().find(|at| at.host == *to) {
         _ if record.owner.host == *to => return None,
         Some(replica) => replica_ailment(cluster, record, replica),
         None => ailment(cluster, to),

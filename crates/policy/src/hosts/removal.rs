@@ -71,7 +71,7 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
     let Some(standby) = &record.standby else {
         return Vec::new();
     };
-    if let Some(replacement) = standby.replacement.as_ref().filter(|at| at.host == *host) {
+    if let Some(replacement) = standby.replacement_location().filter(|at| at.host == *host) {
         let kept = keep_if_needed(replacement, None);
         return Vec::from_iter(std::iter::once(Change::RehomeStandby(None)).chain(kept));
     }
@@ -82,7 +82,7 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
     if standby.location.host != *host || is_destination {
         return Vec::new();
     }
-    let mut changes = vec![match &standby.replacement {
+    let mut changes = vec![match standby.replacement_location() {
         Some(replacement) => Change::AbandonStandby {
             with: replacement.copy,
         },

@@ -115,7 +115,10 @@ pub(super) fn demand(cluster: &Cluster, intent: &Intent, group: &Group) -> Deman
             demand.owners.insert(record.id, Target::Away);
         }
         let mut standbys = record.standby.iter().flat_map(|standby| {
-            let coming = standby.replacement.iter().filter(|_| !intent.is_preparing);
+            let coming = standby
+                .replacement_location()
+                .into_iter()
+                .filter(|_| !intent.is_preparing);
             coming.chain([&standby.location])
         });
         if !avoid.keep_standbys && standbys.any(is_covered) {

@@ -265,14 +265,14 @@ impl<'a> Contest<'a> {
     /// Whether `standby` has a replacement that neither an operator, an intent nor mending wants.
     fn is_replacement_needless(&self, record: &DiskRecord, standby: &Standby) -> bool {
         let cluster = self.cluster;
-        let Some(new) = &standby.replacement else {
+        let Some(new) = standby.replacement() else {
             return false;
         };
         let mut evacuations = self.avoiding_standby(record);
         let is_evacuated = evacuations.any(|(_, it)| !it.keep_standbys && !it.is_directed);
-        if standby.ordered_replacement || is_evacuated {
+        if new.is_ordered() || is_evacuated {
             return false;
-        } else if standby.background_replacement {
+        } else if new.is_preparing() {
             return true;
         }
         let has_asked = |intent: &Intent| match intent.avoid() {
@@ -283,13 +283,19 @@ impl<'a> Contest<'a> {
                 intent
                     .put()
                     .is_none_or(|put| put.standby.is_some() || !put.disks.is_empty())
-                    && homes.any(|home| home.hosts().any(|host| *host == new.host))
+                    && homes.any(|home| home.hosts().any(|host| *host == new.location.host))
             }
         };
         let askers = || self.intents.iter().filter(|it| has_asked(it));
         let was_cancelled = askers().any(|it| it.state == EvacuationState::Cancelled);
         !askers().any(|it| it.is_active() && it.avoid().is_none())
-            && !mending::wants_replacement(cluster, record, &standby.location, new, was_cancelled)
+            && !mending::wants_replacement(
+                cluster,
+                record,
+                &standby.location,
+                new.location,
+                was_cancelled,
+            )
     }
 }
 

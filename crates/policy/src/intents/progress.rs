@@ -310,8 +310,9 @@ pub(super) fn bytes_seeded_in(cluster: &Cluster, intent: &Intent, groups: &[Grou
             let Some(standby) = &record.standby else {
                 continue;
             };
-            let seeding =
-                (standby.replacement.as_ref()).filter(|_| leaving.contains_key(&record.id));
+            let seeding = standby
+                .replacement_location()
+                .filter(|_| leaving.contains_key(&record.id));
             if seeding.is_some() || has_seeded(cluster, intent, record, &standby.location.host) {
                 cluster.copy_report(&record.owner)?;
                 let whole = cluster.bytes_of_data(&record.owner);

@@ -141,10 +141,10 @@ pub fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         standby_lacks: standbys::promotable_standby_lacks(cluster, record),
         has_bad_sector: owner.is_some_and(|copy| copy.fault_kind == Some(FaultKind::BadSector)),
         replacement_lacks: standby.and_then(|standby| {
-            standbys::bytes_lacking(cluster, record, standby.replacement.as_ref()?)
+            standbys::bytes_lacking(cluster, record, standby.replacement_location()?)
         }),
-        replacement: standby.and_then(|standby| Some(standby.replacement.as_ref()?.host.clone())),
-        replacement_failing_seconds: (standby.and_then(|it| it.replacement.as_ref()))
+        replacement: standby.and_then(|standby| Some(standby.replacement_location()?.host.clone())),
+        replacement_failing_seconds: (standby.and_then(|it| it.replacement_location()))
             .map_or(0.0, |at| {
                 obstacles.seconds_failing(record.id, at, cluster.now)
             }),

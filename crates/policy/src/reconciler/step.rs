@@ -10,7 +10,6 @@ use tidewater_ownership::{Change, CopyId, DiskId, DiskRecord, HostName, Move};
 
 use super::{Subject, elsewhere};
 use crate::changes::new_move;
-use crate::facts::standbys::active_replacement;
 use crate::intents::{self, DiskGoal, Fate};
 use crate::standbys::{self, mending};
 use crate::{disks, hosts, moves, vms};
@@ -189,7 +188,7 @@ fn step_replacement(cluster: &Cluster, goal: &DiskGoal, next: &mut Next) {
     if goal.has_needless_replacement {
         return next.change(cluster, record, [Change::RehomeStandby(None)]);
     }
-    if let Some((new, intent)) = active_replacement(record).zip(goal.awaits_standby)
+    if let Some((new, intent)) = record.active_replacement().zip(goal.awaits_standby)
         && cluster.fleet.seeded_for.get(&new.copy) != Some(&intent.id)
     {
         next.notes

@@ -87,7 +87,7 @@ pub(crate) fn hosts_concerned<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
 ) -> BTreeSet<&'a HostName> {
-    let named = std::iter::once(&record.owner).chain(record.replicas());
+    let named = std::iter::once(&record.owner).chain(record.replica_locations());
     let reported = reported_copies(cluster, record.id)
         .flat_map(|(location, copy)| std::iter::once(location).chain(&copy.notes.replicas));
     named.chain(reported).map(|copy| &copy.host).collect()
@@ -121,8 +121,9 @@ pub(crate) fn awaits_late_answers(cluster: &Cluster, disk: DiskId) -> bool {
     let since = cluster.fleet.generation_since;
     let is_silent =
         |at: &CopyLocation| attendance(cluster, disk, since, &at.host) == Attendance::Silent;
-    let may_lack_fence =
-        |record: &DiskRecord| !record.attachments.is_unused() && record.replicas().any(is_silent);
+    let may_lack_fence = |record: &DiskRecord| {
+        !record.attachments.is_unused() && record.replica_locations().any(is_silent)
+    };
     let may_keep_owner = |record: &DiskRecord| {
         reported_copies(cluster, disk)
             .any(|(at, copy)| *at != record.owner && copy.epochs.won > record.epoch)

@@ -66,7 +66,7 @@ pub(super) fn winner(
 /// Returns whether a host can prove that `disk` was deleted, or no copy is left that could serve it.
 fn is_gone(cluster: &Cluster, disk: DiskId) -> bool {
     let record = cluster.catalog.disks.get(&disk);
-    let mut named = (record.iter()).flat_map(|it| it.replicas().chain([&it.owner]));
+    let mut named = (record.iter()).flat_map(|it| it.replica_locations().chain([&it.owner]));
     let could_serve = |(_, copy): (_, &CopyReport)| match copy.state {
         CopyState::Serving | CopyState::Closed | CopyState::Replica => copy.kept.is_none(),
         CopyState::Missing => copy.is_unreadable,

@@ -91,8 +91,8 @@ fn held_move(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<Stri
 fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String> {
     let (id, options, turn) = (rollout.id(), &rollout.entry.options, rollout.turn(host));
     let is_leaving = |record: &DiskRecord| {
-        let is_replaced =
-            (record.standby.iter()).any(|it| it.location.host == *host && it.replacement.is_some());
+        let is_replaced = (record.standby.iter())
+            .any(|it| it.location.host == *host && it.replacement().is_some());
         is_replaced || (record.owner.host == *host && record.moving.is_some())
     };
     match turn.stage {

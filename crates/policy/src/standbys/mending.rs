@@ -22,7 +22,7 @@ use tidewater_planner::{Disk, StandbyPlacer};
 
 use crate::changes::new_copy_on;
 use crate::disks::revise_within;
-use crate::facts::standbys::{self, active_replacement, is_out_of_service};
+use crate::facts::standbys::{self, is_out_of_service};
 use crate::facts::units;
 use crate::health;
 use crate::placement::planner_disk;
@@ -54,7 +54,8 @@ pub(crate) fn lacks_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
             let is_astray = |host| target.is_some_and(|target| target != host);
             (must_leave(cluster, record, host)
                 || (is_astray(host) && is_scattered(cluster, record)))
-                && active_replacement(record)
+                && record
+                    .active_replacement()
                     .is_none_or(|at| is_failing(cluster, record, at) || is_astray(&at.host))
         }
     };
@@ -251,7 +252,7 @@ pub fn mend(
         let change = match lost.and_then(|lost| lost.mode) {
             Some(mode) => Change::AddStandby { location, mode },
             None if is_there(record.background_replacement()) => Change::ActivateReplacement,
-            None if is_there(active_replacement(record)) => return Ok(update),
+            None if is_there(record.active_replacement()) => return Ok(update),
             None if is_there(record.standby_locations().next()) => Change::RehomeStandby(None),
             None => Change::RehomeStandby(Some(location)),
         };
@@ -360,7 +361,9 @@ fn count_seedings(cluster: &Cluster, owner: &HostName) -> usize {
 fn count_leaving(cluster: &Cluster, host: &HostName) -> usize {
     let is_leaving = |record: &&Versioned<DiskRecord>| {
         (record.standby.iter()).any(|it| it.location.host == *host)
-            && active_replacement(record).is_some_and(|at| !is_failing(cluster, record, at))
+            && record
+                .active_replacement()
+                .is_some_and(|at| !is_failing(cluster, record, at))
     };
     cluster.catalog.on_host(host).filter(is_leaving).count()
 }

@@ -2,14 +2,12 @@
 
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, Flaw, flaws};
-use tidewater_ownership::{
-    Change, CopyLocation, DiskRecord, HostName, Mode, Standby, UNIT_DISKS_MAX,
-};
+use tidewater_ownership::{Change, CopyLocation, DiskRecord, HostName, Mode, UNIT_DISKS_MAX};
 
 use crate::changes::new_copy_on;
 use crate::disks::{revise, revise_within};
 use crate::facts::moves;
-use crate::facts::standbys::{self, active_replacement};
+use crate::facts::standbys::{self};
 use crate::facts::units::{self, is_given_up};
 
 /// The update that makes `records` a unit with its standbys on `host`. A standby on another host is
@@ -56,16 +54,13 @@ pub fn standby_changes(record: &DiskRecord, host: &HostName, mode: Mode) -> ApiR
                  disk of its VM has one. First run `tidewater standby remove {disk}`"
             )));
         }
-        Some(Standby {
-            location,
-            replacement: None,
-            ..
-        }) if location.host == *host => return Ok(Vec::new()),
+        Some(standby) if standby.location.host == *host && standby.replacement().is_none() => {
+            return Ok(Vec::new());
+        }
         Some(standby) if standby.location.host == *host => vec![Change::RehomeStandby(None)],
-        Some(Standby {
-            replacement: Some(replacement),
-            ..
-        }) if replacement.host == *host => vec![Change::OrderReplacement],
+        Some(standby) if (standby.replacement_location()).is_some_and(|at| at.host == *host) => {
+            vec![Change::OrderReplacement]
+        }
         Some(_) => vec![
             Change::RehomeStandby(Some(location)),
             Change::OrderReplacement,
@@ -94,7 +89,7 @@ pub(crate) fn replace_standbys(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,
 ) -> Option<RegistryUpdate> {
-    let host = &active_replacement(record)?.host;
+    let host = &record.active_replacement()?.host;
     // Standbys that are together are never parted, unless their host has been given up.
     let old_host = &record.standby.as_ref()?.location.host;
     let are_all_on = |host| units::standbys_on(cluster, record, host).is_some();
@@ -102,14 +97,19 @@ pub(crate) fn replace_standbys(
         return None;
     }
     let members = units::unit(cluster, record).filter(|member| member.id != record.id);
-    let together =
-        members.filter(|member| active_replacement(member).is_some_and(|at| at.host == *host));
+    let together = members.filter(|member| {
+        member
+            .active_replacement()
+            .is_some_and(|at| at.host == *host)
+    });
     let (mut enrollments, mut replacements) = (Vec::new(), Vec::new());
     for member in together.chain([record]) {
-        let ready = active_replacement(member).filter(|_| member.id >= record.id)?;
+        let ready = member
+            .active_replacement()
+            .filter(|_| member.id >= record.id)?;
         units::may_replace_standby(cluster, member, ready).then_some(())?;
         let (standby, copy) = (member.standby.as_ref()?, ready.copy);
-        if standby.in_sync_from.is_some() && !standby.enrolls_replacement {
+        if standby.in_sync_from.is_some() && standby.enrolled_replacement().is_none() {
             enrollments.push((member, vec![Change::EnrollReplacement { copy }]));
         }
         replacements.push((member, vec![Change::ReplaceStandby { with: copy }]));
@@ -133,7 +133,7 @@ pub fn replacement_obstacle(cluster: &Cluster, record: &DiskRecord) -> Option<St
             "its owner has yet to give up the former standby on {host}, and {problem}"
         ));
     }
-    let new = record.standby.as_ref()?.replacement.as_ref()?;
+    let new = record.standby.as_ref()?.replacement_location()?;
     let (owner, host) = (&record.owner.host, &new.host);
     if let Some(problem) = moves::source_problem(cluster, record) {
         return Some(format!(
@@ -162,7 +162,7 @@ pub fn replacement_obstacle(cluster: &Cluster, record: &DiskRecord) -> Option<St
         ));
     }
     let vm = record.vm.as_ref()?;
-    let is_waiting = active_replacement(record).is_some()
+    let is_waiting = record.active_replacement().is_some()
         && standbys::is_seeded(cluster, record, new)
         && units::unit(cluster, record).all(|member| member.foreground_move().is_none())
         && !units::may_replace_standby(cluster, record, new);
@@ -201,9 +201,12 @@ pub(crate) fn reseed_damaged_replacement(
     let is_damaged = |at: &&CopyLocation| {
         record.differs(at.copy) || flaws(cluster, record, at).any(Flaw::is_damage)
     };
-    let damaged = active_replacement(record).filter(is_damaged)?;
+    let damaged = record.active_replacement().filter(is_damaged)?;
     let rehome = Change::RehomeStandby(Some(new_copy_on(&damaged.host)));
-    let order = (record.standby.as_ref()?.ordered_replacement).then_some(Change::OrderReplacement);
+    let order = record
+        .replacement()?
+        .is_ordered()
+        .then_some(Change::OrderReplacement);
     Some([rehome].into_iter().chain(order).collect())
 }
 
@@ -212,8 +215,11 @@ pub(crate) fn reseed_damaged_replacement(
 pub fn await_removed_standby(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
     let standby =
         (record.standby.iter()).filter(|it| it.mode == Mode::Sync && cluster.is_serving(record));
-    let awaited =
-        standby.flat_map(|it| [&it.location].into_iter().chain(it.enrolled_replacement()));
+    let awaited = standby.flat_map(|it| {
+        [&it.location]
+            .into_iter()
+            .chain(it.enrolled_replacement().map(|it| it.location))
+    });
     awaited.map(|at| Change::Await { copy: at.copy }).collect()
 }
 
@@ -237,10 +243,9 @@ pub(crate) fn follow_unit(
     let standby = record
         .standby
         .as_ref()
-        .filter(|it| it.replacement.is_none())?;
-    let others = units::unit(cluster, record).filter_map(|member| member.standby.as_ref());
-    let mut ordered = others.filter(|other| other.ordered_replacement);
-    let host = &ordered.find_map(|other| other.replacement.as_ref())?.host;
+        .filter(|it| it.replacement().is_none())?;
+    let mut others = units::unit(cluster, record).filter_map(|member| member.replacement());
+    let host = &others.find(|other| other.is_ordered())?.location.host;
     (standby.location.host != *host).then_some(())?;
     revise(
         cluster,

@@ -287,7 +287,7 @@ fn stranded(cluster: &Cluster, entry: &Intent, forecast: &Forecast) -> Vec<Block
         } else if !units::unit(cluster, record).all(stays) {
             return None;
         }
-        let begun = standby.replacement.as_ref().map(|at| &at.host);
+        let begun = standby.replacement_location().map(|at| &at.host);
         let host = replacements.get(&record.id).copied().or(begun)?;
         let stays_elsewhere = |member: &Versioned<DiskRecord>| {
             !remaining.standbys.contains_key(&member.id)

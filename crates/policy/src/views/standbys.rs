@@ -78,8 +78,7 @@ pub fn standby(cluster: &Cluster, record: &DiskRecord) -> Option<Standby> {
             .filter(|_| cluster.is_up(&record.owner.host))
             .map_or(0, |report| report.bytes_per_second),
         moving_to: standby
-            .replacement
-            .as_ref()
+            .replacement_location()
             .map(|location| location.host.clone()),
         error: standbys::standby_error(cluster, record, location).map(str::to_owned),
         scrubbed_at: (cluster.catalog.scrubs.get(&record.id)).and_then(|scrub| scrub.finished_at),

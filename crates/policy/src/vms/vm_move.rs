@@ -15,7 +15,6 @@ use super::restart::{has_failed_to_start, order_restart};
 use super::store;
 use crate::changes::GIVE_UP_SECONDS;
 use crate::checks::{expect_settled, expect_usable};
-use crate::facts::standbys::active_replacement;
 use crate::facts::{machines, units};
 use crate::intents;
 use crate::placement::{self, planner_disk, sites};
@@ -63,7 +62,7 @@ pub fn choose_host(cluster: &Cluster, vm: &str, to: Option<&HostName>) -> ApiRes
         .and_then(|()| sites.check_named(to, &disks, planner::Purpose::Move));
     // Such standbys take over only once the disks are together, and no move can go beside one until then.
     let awaits_this_move = cluster.catalog.of_vm(vm).any(|record| {
-        active_replacement(record).is_some_and(|at| at.host == *to)
+        record.active_replacement().is_some_and(|at| at.host == *to)
             && units::is_unit_apart(cluster, record)
     });
     let problem = match verdict {

@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result};
 use tidewater_api::AddStandby;
-use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, HostName, Standby};
+use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, HostName};
 use tidewater_registry::Transaction;
 
 use super::HOSTS_PER_RACK;
@@ -47,9 +47,10 @@ pub(crate) async fn stock(
                 name: request.name,
                 size_bytes: request.size_bytes.unwrap_or(model.size_bytes),
                 owner: place(index),
-                standby: is_protected.then(|| Standby {
-                    location: place(index + far),
-                    ..standby.clone()
+                standby: is_protected.then(|| {
+                    let mut standby = standby.clone();
+                    standby.location = place(index + far);
+                    standby
                 }),
                 ..model.clone()
             };

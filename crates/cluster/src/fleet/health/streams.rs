@@ -25,7 +25,7 @@ impl Fleet {
         let late = (standbys.map(|it| (it.disk, it.copy))).chain(moves.map(|it| (it.disk, it.to)));
         let peers = late.filter_map(|(disk, copy)| {
             let record = (catalog.disks.get(&disk)).filter(|it| it.owner.host == *host)?;
-            Some(&record.replicas().find(|at| at.copy == copy)?.host)
+            Some(&record.replica_locations().find(|at| at.copy == copy)?.host)
         });
         for peer in peers.filter(|peer| self.may_blame(host, peer)) {
             match health.paths.iter_mut().find(|it| it.peer == *peer) {

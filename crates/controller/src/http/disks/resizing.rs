@@ -161,7 +161,10 @@ async fn expect_fit(
     record: &DiskRecord,
     size_bytes: u64,
 ) -> ApiResult<()> {
-    for location in [&record.owner].into_iter().chain(record.replicas()) {
+    for location in [&record.owner]
+        .into_iter()
+        .chain(record.replica_locations())
+    {
         let CopyLocation { host, copy } = location;
         let refuse =
             |why: &str| ApiError::conflict(format!("cannot grow {} on {host}: {why}", record.name));

@@ -9,7 +9,7 @@ use tidewater_api::{Verification, VerifyOptions};
 use tidewater_cluster::fleet::HEARING_SECONDS;
 use tidewater_cluster::{ApiError, ApiResult, Cluster, owner_flaw};
 use tidewater_ownership::{Change, CopyLocation, Difference, DiskName};
-use tidewater_policy::facts::standbys::{active_replacement, is_limping};
+use tidewater_policy::facts::standbys::is_limping;
 use tidewater_policy::{checks, disks, standbys};
 
 use crate::controller::{Caller, Controller};
@@ -57,7 +57,7 @@ async fn verify_and_repair(
     let is_stored = |cluster: &Cluster| {
         let record = cluster.record(&disk)?;
         Ok(record
-            .replicas()
+            .replica_locations()
             .all(|replica| record.differs(replica.copy)))
     };
     if !repair || !controller.read_current(is_stored).await? {
@@ -187,7 +187,7 @@ async fn verify(
     if let Some(bytes) = bytes_unreadable.filter(|_| equal) {
         return Err(refuse(&Verified::only_unreadable(bytes)));
     }
-    if let Some(new) = active_replacement(&before)
+    if let Some(new) = before.active_replacement()
         && equal
         && before.queued_promotion().is_some()
         && compared.iter().all(|it| it.copy != new.copy)

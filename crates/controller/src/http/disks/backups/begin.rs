@@ -198,7 +198,8 @@ async fn ask_owner(
     let exports = outcome.await?.exports;
     // An operator must not be sent to a host that has no part in the disk.
     let is_plausible = |(record, export): (&DiskRecord, &BackupExport)| {
-        export.exporter == record.owner || record.replicas().any(|at| *at == export.exporter)
+        export.exporter == record.owner
+            || record.replica_locations().any(|at| *at == export.exporter)
     };
     match exports.len() == records.len() && records.iter().zip(&exports).all(is_plausible) {
         true => Ok(exports),
