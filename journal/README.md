@@ -35,6 +35,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [failed-flushes](failed-flushes.md) | treating a failed flush as a power cut |
 | [new-blocks](new-blocks.md) | undoing the writes to new blocks after a failed flush |
 | [witness](witness.md) | telling a harmless change of a copy's files from a rollback |
+| [stopped-clusters](stopped-clusters.md) | protocol 12: old registries are taken over, imported files are copied before use, and old releases are stored samples |
 | [protocol-11](protocol-11.md) | why the protocol rose, and what became of the tests of version 9 |
 | [handoff-pause](handoff-pause.md) | the steps of the pause, and the two that were shortened |
 | [late-cutover](late-cutover.md) | a cutover names the epoch at which the gate was drained |

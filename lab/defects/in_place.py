@@ -1,14 +1,14 @@
 """Plays a story on a disk that version 9 has imported in place, if the story is given the argument `in-place`.
 
-The story imports this before its rig, and calls `upgrade` after its imports. Until then its daemons run version 9. Afterwards the images
-are held in place, as they are while they wait for room, until the story calls `release`. Without that argument this does nothing."""
+The story imports this before its rig, and calls `upgrade` after its imports. Until then its daemons run version 9. Afterwards the agent of ash
+runs the last release that can serve a file in place, and holds it there. Its next start, and every other daemon, has this version.
+Without that argument this does nothing."""
 import os
 import subprocess
 import sys
 import time
 from collections.abc import Callable
 from itertools import pairwise
-from pathlib import Path
 from typing import Any
 
 import releases
@@ -18,7 +18,7 @@ if "in-place" in sys.argv:
     sys.argv.remove("in-place")
     os.environ["STORY_IN_PLACE"] = "1"
 IS_IN_PLACE = "STORY_IN_PLACE" in os.environ
-UPGRADE_SECONDS = 60
+UPGRADE_SECONDS, LAST_IN_PLACE_VERSION = 60, 11
 Popen = subprocess.Popen
 daemons: list["Process"] = []
 
@@ -41,8 +41,20 @@ class Process(Popen):
         super().__init__(command, **options)
 
 
+def is_ash(daemon: Process) -> bool:
+    return ("--name", "ash") in pairwise(daemon.restart[0]) and "agent" in daemon.restart[0]
+
+
+def restart(daemon: Process, binary: str) -> None:
+    """The rig keeps this object, and goes on using it for the new process."""
+    words, options = kept = daemon.restart
+    vars(daemon).clear()
+    daemon.restart = kept
+    Popen.__init__(daemon, [binary if os.path.abspath(word) == CURRENT else word for word in words], **options)
+
+
 def upgrade(tw: Callable[[str], Any]) -> None:
-    """Restarts each daemon with this version, and waits until every disk is served again. `tw` is the rig's."""
+    """Restarts each daemon, and waits until every disk is served again. `tw` is the rig's."""
     if not IS_IN_PLACE:
         return
     epochs = {disk["name"]: disk["epoch"] for disk in tw("disk list")}
@@ -52,17 +64,11 @@ def upgrade(tw: Callable[[str], Any]) -> None:
         daemon.terminate()
     for daemon in running:
         daemon.wait(UPGRADE_SECONDS)
-    for words, options in (daemon.restart for daemon in running if "--store" in daemon.restart[0]):
-        releases.raise_to_version_10(os.path.join(options.get("cwd", ""), words[words.index("--store") + 1]))
     for daemon in running:
-        # The rig keeps this object, and goes on using it for the new process.
-        words, options = daemon.restart
-        vars(daemon).clear()
-        Popen.__init__(daemon, words, **options)
+        restart(daemon, LAST_IN_PLACE if is_ash(daemon) else CURRENT)
 
     def is_done() -> bool:
-        status = tw("upgrade status")
-        is_upgraded = all(host["version"] > status["cluster_version"] for host in status["hosts"])
+        is_upgraded = all(host["version"] >= LAST_IN_PLACE_VERSION for host in tw("upgrade status")["hosts"])
         return is_upgraded and all(disk["serving"] and disk["epoch"] > epochs[disk["name"]] for disk in tw("disk list"))
 
     deadline = time.monotonic() + UPGRADE_SECONDS
@@ -73,11 +79,19 @@ def upgrade(tw: Callable[[str], Any]) -> None:
     assert any("/copies/" not in path for path in paths), f"no image is in place: {paths}"
 
 
-def release(stall_directory: str) -> None:
-    """Lets the agents that have this TIDEWATER_STALL_DIR give their disks images of their own."""
-    Path(stall_directory, "own-image.end").touch()
+def upgrade_ash(tw: Callable[[str], Any]) -> None:
+    """Gives ash this version, if its agent still runs as `upgrade` left it."""
+    for daemon in [it for it in daemons if is_ash(it) and it.poll() is None]:
+        daemon.terminate()
+        daemon.wait(UPGRADE_SECONDS)
+        restart(daemon, CURRENT)
+        deadline = time.monotonic() + UPGRADE_SECONDS
+        while any(host["version"] == LAST_IN_PLACE_VERSION for host in tw("upgrade status")["hosts"]):
+            assert time.monotonic() < deadline, "ash does not come back"
+            time.sleep(0.1)
 
 
 if IS_IN_PLACE:
     CURRENT, VERSION_9 = os.path.abspath(os.environ.get("TIDEWATER_BINARY", "target/debug/tidewater")), releases.version_9_binary()
+    LAST_IN_PLACE = releases.binary_of("7fea7fea")
     subprocess.Popen = Process

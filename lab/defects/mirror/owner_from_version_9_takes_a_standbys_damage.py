@@ -1,5 +1,6 @@
 """Under protocol version 9, a sector rots on a standby, and the guest writes another sector of its block. Both hosts lose power, and come back
-with today's release. The logs of version 9 list only whole blocks, but the owner must keep its own flushed sector. With `control` today's
+with today's release. The logs of version 9 list only whole blocks, but the owner must keep its own flushed sector. It may wait, if its alert's advice then ends that.
+With `control` today's
 release runs from the start."""
 
 import glob
@@ -37,9 +38,13 @@ ash.cut_power()
 assert until(lambda: standby_has(NEW, 2048))
 birch.cut_power()
 cedar.kill()
-if "control" not in sys.argv:
-    releases.raise_to_version_10(f"{cedar.dir}/store")
 sites.BIN = newest
 sites.start_all()
-assert until(lambda: ash.read() is not None, 60), sites.tw("alerts")
+assert until(lambda: ash.read() is not None or "either copy may be the right one" in str(sites.tw("alerts")), 60), sites.tw("alerts")
+if ash.read() is None:
+    assert "control" not in sys.argv
+    print(sites.tw("alerts"))
+    sites.tw("disk recover db --as standbys")
+    sites.tw("standby remove db")
+    assert until(lambda: ash.read() is not None, 60), sites.tw("alerts")
 sites.verdict(ash.read() != OLD, "the owner serves the standby's damage", "the owner has kept its flushed sector")

@@ -7,7 +7,6 @@ import time
 sys.path[:0] = [os.path.join(os.path.dirname(os.path.abspath(__file__)), it) for it in ('..', '../findings')]
 import in_place
 from cluster import (
-    ENV,
     IMPORTS,
     IS_CONTROL,
     MIB,
@@ -24,7 +23,6 @@ from cluster import (
     verdict,
 )
 
-ENV['TIDEWATER_STALL_DIR'] = ROOT
 sh('truncate -s 4G device && mkfs.ext4 -q -m 0 device'); mount('ash', '-o loop device'); agent('ash', IMPORTS); start(); disks = [f'db{number}' for number in range(12)]
 for disk in disks:
     with open(f'{ROOT}/ash/{disk}.raw', 'wb') as file: file.write(os.urandom(MIB) * 48)
@@ -32,9 +30,9 @@ for disk in disks:
 tw('disk create thin --host ash --size 256M'); in_place.upgrade(tw)
 sh('fallocate -l $(( $(df --output=avail -B1 ash | tail -1) - 576 * 1048576 )) ash/other')
 def free_percent(): space = os.statvfs(f'{ROOT}/ash'); return 100 * space.f_bavail // space.f_blocks
-def has_settled(): return sum('/copies/' in image(disk) for disk in disks) + sum(it['kind'] == 'image_in_place' for it in tw('alerts')) == len(disks)
+def has_settled(): return sum('/copies/' in image(disk) for disk in disks) + sum(it['kind'] == 'copy_error' for it in tw('alerts')) == len(disks)
 before = free_percent()
-if not IS_CONTROL: in_place.release(ROOT); await_('the migrations', has_settled); time.sleep(1)
+if not IS_CONTROL: in_place.upgrade_ash(tw); await_('the migrations', has_settled); time.sleep(1)
 state, guest = f'the free space has gone from {before}% to {free_percent()}%', connect('thin')
 try:
     for at in range(200): guest.pwrite(os.urandom(MIB), at * MIB)

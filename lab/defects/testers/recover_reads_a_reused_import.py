@@ -9,6 +9,7 @@ begin('ash', 'birch'); file = f'{ROOT}/db.raw'; open(file, 'wb').write(b'1' * (4
 tw(f'disk import db --path {file} --host ash'); in_place.upgrade(tw); tw('evacuate --host ash --wait'); tw('host wait ash --safe')
 if 'rename' in sys.argv: os.rename(f'{ROOT}/other.raw', file); agents['ash']['p'].terminate(); agents['ash']['p'].wait(); start_agent('ash'); time.sleep(3)
 elif not CONTROL: sp.check_call(['cp', f'{ROOT}/other.raw', file])
+in_place.upgrade_ash(tw)
 recovered = run('disk recover db --as db-2 --from ash')
 if recovered.returncode: verdict(CONTROL, 'a sound copy is refused', 'the recovery is refused')
 source, data = json.loads(recovered.stdout)['recovered_from'], contents('db-2'); print(source, data[:4], alerts())

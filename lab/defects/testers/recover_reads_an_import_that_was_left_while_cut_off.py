@@ -18,6 +18,7 @@ else:
 print(copies())
 with open(file, 'r+b') as image: image.write(b'X' * (4 << 20))
 lose_what_is_held(relays['ash']); time.sleep(4); hosts_up('ash'); tw('host uncordon ash')
+in_place.upgrade_ash(tw)
 recovered = run('disk recover db --as db-2 --from ash'); print(recovered.stderr.strip())
 if recovered.returncode: assert 'been changed' in recovered.stderr; verdict(False, '', 'the recovery is refused')
 print(json.loads(recovered.stdout)['recovered_from'], contents('db-2')[:4])

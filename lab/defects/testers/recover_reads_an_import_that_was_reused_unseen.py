@@ -17,6 +17,7 @@ if not CONTROL:
     with open(file, 'r+b') as image: image.write(b'X' * (4 << 20))
     if 'time' in sys.argv: os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
 if is_killed: start_agent('ash'); time.sleep(4); hosts_up('ash')
+in_place.upgrade_ash(tw)
 recovered = run('disk recover db --as db-2 --from ash'); print(recovered.stderr.strip())
 if recovered.returncode: verdict(CONTROL, 'a sound copy is refused', 'the recovery is refused')
 data = contents('db-2'); print(json.loads(recovered.stdout)['recovered_from'], data[:4])

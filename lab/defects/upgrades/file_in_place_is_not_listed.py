@@ -1,4 +1,4 @@
-"""Version 9 has imported a disk in place. The registry is lost while the standby's host is paused, so the disk waits.
+"""Version 9 has imported a disk in place, whose host has yet to be upgraded from the last release. The registry is lost while the standby's host is paused, so the disk waits.
 `disk show` must go on listing the file, because an operator may delete one that it does not list. In `control` no host is paused.
 This needs the executable of `scripts/build-previous`."""
 
@@ -33,16 +33,25 @@ loopback.stop_controller()
 for host in "ash", "birch":
     agents[host]["p"].terminate()
     agents[host]["p"].wait()
-common.raise_to_version_10(f"{ROOT}/store0")
 loopback.start_controller()
-for host in "ash", "birch":
-    loopback.start_agent(host)
+loopback.start_agent("birch")
+loopback.BIN = rig.BIN = common.previous_binary()
+loopback.start_agent("ash")
+loopback.BIN = rig.BIN = CURRENT
 assert until(lambda: writes(connect("ash", "follow/db"), 5), 30)
 time.sleep(2)
 
 loopback.restore()
-if "control" not in sys.argv:
-    agents["birch"]["p"].send_signal(signal.SIGSTOP)
+# The last release begins the new registry, so that it admits ash. It hears no host.
+for agent in agents.values():
+    agent["p"].send_signal(signal.SIGSTOP)
+loopback.BIN = rig.BIN = common.previous_binary()
+loopback.start_controller()
+assert until(lambda: tw("host list") == [])
+loopback.stop_controller()
+loopback.BIN = rig.BIN = CURRENT
+for host in ["ash", "birch"] if "control" in sys.argv else ["ash"]:
+    agents[host]["p"].send_signal(signal.SIGCONT)
 loopback.start_controller()
 assert until(show, 30)
 if until(lambda: str(image) in str(show()), 20, 0.2):

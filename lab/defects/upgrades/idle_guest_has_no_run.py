@@ -16,17 +16,18 @@ from loopback import tw, until, verdict
 
 
 def idle_guest(has_booted_late: bool) -> Hypervisor:
-    """Upgrades the cluster twice. The guest boots under version 9, or once its agent has been replaced."""
+    """Upgrades the cluster through every release. The guest boots under version 9, or once its agent has been replaced."""
     hypervisors.create("birch")
     attachment = hypervisors.attach("ash")
     attachment["nbd_socket"] = attachment["socket"].removesuffix("sock") + "nbd"
     if has_booted_late:
-        replace_daemons(common.previous_binary())
+        replace_daemons(common.version_10_binary())
     vm = launch(attachment)
     assert vm.writes(1), "the guest cannot write"
     assert until(lambda: not is_safe())
-    replace_daemons(common.previous_binary())
-    assert until(lambda: tw("upgrade finish"), 30, 0.5)
+    for binary in common.version_10_binary(), common.previous_binary():
+        replace_daemons(binary)
+        assert until(lambda: tw("upgrade finish"), 30, 0.5)
     replace_daemons(CURRENT)
     return vm
 

@@ -1,7 +1,7 @@
 """An older image is put back in a way that its time does not show. The disk must not be served by itself without its last flushed write.
 
 - `seconds`: a plain `tar` copies the image, the guest writes within the same second, the agent stops, and `tar` copies the other files.
-- `unstamped`: the same with exact times, under the release before the last, whose files had no stamp.
+- `unstamped`: the same with exact times, under version 9, whose files had no stamp. With `store`, that backup becomes a sample.
 - `forgotten`: the same with exact times, and the registry is lost too, so only the copy's own files know of the write.
 - `edited`: the agent is killed, and a plain `cp` writes only the older image into the same file.
 
@@ -85,7 +85,11 @@ if "unstamped" in sys.argv or "forgotten" in sys.argv:
     for process in rig.procs:
         process.terminate()
         process.wait()
-    (shutil.rmtree if "forgotten" in sys.argv else releases.raise_to_version_10)(f"{rig.ROOT}/ctl")
+    if "store" in sys.argv:
+        sample = Path(__file__).resolve().parents[2] / f"formats/samples/14f354d1-restored{'-control' * IS_CONTROL}.tar.xz"
+        drive.sh(f"tar --create --xz --sparse --format posix --file {sample} --directory {rig.ROOT} ash birch ctl")
+    if "forgotten" in sys.argv:
+        shutil.rmtree(f"{rig.ROOT}/ctl")
     rig.BIN = newest
     rig.start()
 else:

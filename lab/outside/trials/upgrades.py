@@ -56,7 +56,7 @@ def upgrade(image):
     for name in daemons: stop(name, False); shutil.rmtree(f'{ROOT}/{name}')
 
 def file_in_place_is_reverted(disk):
-    "Version 9 has imported the file, and its host has no room for an image of its own, so the file is still the disk."
+    "Version 9 has imported the file, and its host has no room for an image of its own, so the last release still serves the file."
     def sh(line): sp.run(line, shell=True, check=True)
     volume = f'{IMPORTS}/{disk}'; rig.mounts.append(volume)
     sh(f'mkdir {volume}; truncate -s 32M {volume}.dev; mkfs.ext4 -q -b 4096 {volume}.dev; mount -o loop {volume}.dev {volume}; truncate -s {SIZE} {volume}/image')
@@ -66,8 +66,8 @@ def file_in_place_is_reverted(disk):
     assert eventually(lambda: sum(host['up'] for host in command('host list', binary=nine).value or ()) == len(HOSTS))
     assert command(f'disk import {disk} --path {volume}/image --host ash', binary=nine).code == 0
     for name in 'ctl', *HOSTS: stop(name)
-    sh(f'fallocate -l {shutil.disk_usage(data).free - (20 << 20)} {data}/filler'); releases.raise_to_version_10(f'{ROOT}/ctl')
-    for name in 'ctl', *HOSTS: start(name, BIN)
+    sh(f'fallocate -l {shutil.disk_usage(data).free - (20 << 20)} {data}/filler')
+    for name in 'ctl', *HOSTS: start(name, OLD if name == 'ash' else BIN)
     guest = Guest(disk, eventually(lambda: follow(disk))); assert guest.goes_on()
     said = sp.run(['qemu-io', '-f', 'raw', '-c', 'read 0 512', f'{volume}/image'], capture_output=True, text=True).stderr
     assert f'{volume}/image' in [copy['path'] for copy in show(disk)['copies']]

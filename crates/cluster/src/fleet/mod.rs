@@ -340,7 +340,11 @@ impl Fleet {
         let mut fleet = Self::new(catalog);
         fleet.events.inherit(&self.events, catalog);
         fleet.alerts = event_log::open_alerts(catalog, &fleet.events);
-        fleet.unchecked_alerts = fleet.alerts.keys().cloned().collect();
+        // Before version 11, a leader left its predecessor's alerts open for good. So they end unless they are found again.
+        let mut versions = catalog.hosts.values().map(|it| it.protocol_version);
+        if catalog.hosts.is_empty() || !versions.all(|it| it.needs_a_stop()) {
+            fleet.unchecked_alerts = fleet.alerts.keys().cloned().collect();
+        }
         fleet.control_plane = self.control_plane.unprobed();
         fleet.health = Judge::new(self.health.patience);
         let copies = catalog.disks.values().flat_map(|record| record.copies());

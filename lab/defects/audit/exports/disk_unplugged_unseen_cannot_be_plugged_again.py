@@ -1,4 +1,4 @@
-"""A disk is unplugged from a QEMU while its agent has version 10. The agent is upgraded. The disk is then detached, attached again and
+"""A disk is unplugged from a QEMU while its agent has the previous release. The agent is upgraded. The disk is then detached, attached again and
 plugged into the same QEMU, which is taken for a fenced one, and gets no run. It needs exports_rig.py and qemu_rig.py.
 
     control   the agent is upgraded before the disk is unplugged

@@ -1,14 +1,18 @@
-"""ash fails its patch under the previous release. Tidewater is upgraded, and ash is sound. `rollout done`, which the alert advises, is refused for ever.
+"""ash fails its patch under version 10. The cluster is stopped and upgraded, and ash is sound. `rollout done`, which the alert advises, is refused for ever.
 Right: ash is done and uncordoned. With `control` the new release runs from the start."""
 from fleet_rig import *
 
-OLD = BIN if IS_CONTROL else os.environ['TIDEWATER_PREVIOUS_BINARY']
+sys.path.insert(0, 'lab/defects')
+import cluster
 import fleet_rig
+from releases import version_10_binary
 
-fleet_rig.BIN = OLD
+OLD = BIN if IS_CONTROL else version_10_binary()
+cluster.BIN = fleet_rig.BIN = OLD
 add_host('ash'); add_host('birch'); start_controller()
 rollout = tw('rollout start --host ash --max-out 1 --no-reboot')['id']; await_turn(rollout, 'ash', 'ready')
 tw(f'rollout take {rollout} --host ash'); say(f'rollout done {rollout} --host ash --failed'); await_turn(rollout, 'ash', 'failed', 5)
-for name in ('controller', 'ash', 'birch'): power_off(name, True); lines[name] = lines[name].replace(OLD, BIN); power_on(name); await_hosts()
-time.sleep(3); say('alerts'); done = say(f'rollout done {rollout} --host ash')
+for name in ('controller', 'ash', 'birch'): power_off(name, True); lines[name] = lines[name].replace(OLD, BIN)
+for name in ('controller', 'ash', 'birch'): power_on(name)
+cluster.BIN = fleet_rig.BIN = BIN; await_hosts(); time.sleep(3); say('alerts'); done = say(f'rollout done {rollout} --host ash')
 verdict(done.returncode, done.said, 'ash is done')

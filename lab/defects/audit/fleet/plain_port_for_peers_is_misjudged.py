@@ -1,4 +1,4 @@
-"""The last release has begun a registry in an etcd whose port for peers has no TLS. The new controller must raise an alert until it has TLS.
+"""The last release has a registry in an etcd whose port for peers has no TLS. The new controller must raise an alert until it has TLS.
 
     (nothing)   the member's URL has a host name, so its scheme is ignored and no alert is raised
     mended      it is restarted with TLS before `etcdctl member update`, and the alert then stays although all is mended
@@ -20,8 +20,8 @@ def start_etcd(scheme, peer):
     lines['etcd'] = (f'etcd --name ash --data-dir etcd/ash --listen-peer-urls {scheme}://{IP}:2380 --initial-advertise-peer-urls {url} --initial-cluster ash={url} {tls} '
                      f'--listen-client-urls https://{IP}:2379 --advertise-client-urls https://{IP}:2379 --enable-grpc-gateway=false {files("")} --client-cert-allowed-hostname {NAME}')
     power_on('etcd')
-def control_with(binary):
-    lines['controller'] = f'{binary} controller --listen 127.0.0.1:7400 --store etcd://{IP}:2379 --tls ash'
+def control_with(binary, store=f'etcd://{IP}:2379'):
+    lines['controller'] = f'{binary} controller --listen 127.0.0.1:7400 --store {store} --tls ash'
     power_on('controller'); await_('the controller', lambda: run('host list', 5).returncode == 0)
 def update():
     etcdctl = f'ETCDCTL_API=3 etcdctl --endpoints https://{IP}:2379 --cacert ash/ca-cert.pem --cert ash/client-cert.pem --key ash/client-key.pem'
@@ -29,7 +29,9 @@ def update():
 def is_told(): return 'rewrite the registry' in run('alerts').said
 
 start_etcd('http', IP if IS_CONTROL or IS_MENDED else 'ash')
-control_with(os.path.abspath(previous_binary())); power_off('controller', True); control_with(BIN)
+# No controller begins a registry there, so the last release's comes from a backup.
+OLD = os.path.abspath(previous_binary()); control_with(OLD, 'store'); sh(f'{OLD} registry backup old.json'); power_off('controller', True)
+await_('the restore', lambda: not sh(f'{OLD} registry restore old.json --store etcd://{IP}:2379 --tls ash', False).returncode); control_with(BIN)
 if not until(is_told, 15): verdict(True, f'a plain port for peers raises no alert, and `upgrade finish` exits {run("upgrade finish").returncode}')
 if not IS_MENDED: update()
 power_off('etcd', True); start_etcd('https', IP); time.sleep(12)

@@ -18,12 +18,15 @@ if 'upgraded' not in sys.argv:
 
 from releases import previous_binary
 
+opened, ash.settings = ash.settings, closed  # The last release begins no registry on an open etcd either.
 ash.binary = birch.binary = previous_binary(); start_all(); create(birch)
 ash.binary = birch.binary = BIN
 for machine, role in (ash, 'controller'), (ash, 'agent'), (birch, 'agent'):
     time.sleep(3)
     if not until(lambda: not alerts(), 15): verdict(True, f'{alerts()} holds the upgrade up', '')
-    machine.kill(role); machine.start(role)
+    machine.kill(role)
+    if role == 'controller': ash.settings = opened; ash.kill('etcd'); time.sleep(1); ash.start('etcd')
+    machine.start(role)
 assert until(lambda: len({host['version'] for host in tw('upgrade status')['hosts']}) == 1)
 is_told = until(lambda: 'registry_unhealthy' in alerts(), 15); finish = run('upgrade finish'); print(finish.stderr)
 if not is_told or finish.returncode == 0: verdict(ash.takes_writes_from(guest), 'the upgrade was finished, or no alert fired, although etcd admits a guest', 'etcd refuses the guest')
