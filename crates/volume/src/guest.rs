@@ -12,6 +12,7 @@ use tidewater_waits::Cause;
 use tokio::sync::MutexGuard;
 
 use crate::gate::GatePermit;
+use crate::image::{Room, WriteBatch};
 use crate::storage::is_mismatch;
 use crate::storage::{block_on, is_out_of_space, on_blocking_thread};
 use crate::sync_ack::{Asker, StandbyProgress};
@@ -295,7 +296,10 @@ impl Volume {
         self.withdraw_sample(&write.bytes())?;
         let staged = match self.tracker() {
             Some(tracker) => tracker.stage(write, Patience::Any)?,
-            None => self.image().apply_if_room(write).map(|()| Staged::Yes)?,
+            None => {
+                (self.image).write_blocking(WriteBatch::single(write), Room::Spare)?;
+                Staged::Yes
+            }
         };
         if staged == Staged::Yes {
             self.count_write(write);
@@ -409,13 +413,7 @@ impl Volume {
             return Err(would_block.into());
         }
         let Some(tracker) = self.tracker() else {
-            let image = self.image();
-            let is_plain = !image.has_preserver();
-            let data = (write.data()).filter(|_| image.has_whole_reserve() && is_plain);
-            let parts = vec![data.ok_or(would_block)?.clone()];
-            return Ok(Started::Queued(
-                self.image().submit_write(write.bytes().start, parts),
-            ));
+            return self.image().try_write(write).map(Started::Queued);
         };
         let patience = match staging {
             Staging::OnThisThread => Patience::Brief,

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::drive_queue::{CopyQueue, DriveQueue};
-use crate::image::Image;
+use crate::image::{Image, Room, WriteBatch};
 use crate::replica::SnapshotReader;
 use crate::storage::{Directory, File, expect_room};
 use crate::units::{BLOCK_BYTES, ByteRange, pieces};
@@ -18,7 +18,7 @@ use crate::write_op::WriteOp;
 #[derive(Debug)]
 pub struct NewImage {
     directory: Arc<dyn Directory>,
-    image: Image,
+    image: Arc<Image>,
     turns: CopyQueue,
 }
 
@@ -34,7 +34,7 @@ impl NewImage {
         file.set_length(size_bytes)?;
         Ok(Self {
             directory,
-            image: Image::new(file, size_bytes, None),
+            image: Image::new(file, size_bytes, None).into(),
             turns: CopyQueue::new(drive),
         })
     }
@@ -45,7 +45,7 @@ impl NewImage {
         if !self.image.is_thick() {
             self.expect_room(writes.iter().map(|it| it.payload().len() as u64).sum())?;
         }
-        self.image.apply_in_turns(writes, &self.turns)
+        (self.image).write_blocking(WriteBatch::of_copy(writes, &self.turns), Room::Free)
     }
 
     /// Gives `bytes`, which are whole blocks, the contents that `snapshot` sees, by sharing the blocks
@@ -109,7 +109,7 @@ impl NewImage {
 
     /// Makes `bytes` a hole again.
     pub fn erase(&self, bytes: ByteRange) -> io::Result<()> {
-        self.image.apply(&WriteOp::zero(bytes))
+        (self.image).write_blocking(WriteBatch::single(&WriteOp::zero(bytes)), Room::Free)
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {

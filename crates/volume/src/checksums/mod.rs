@@ -51,7 +51,7 @@ use crate::state::Identity;
 use crate::storage::{
     Directory, File, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space, unblock,
 };
-use crate::units::{BlockRange, ByteRange, Runs, block_count};
+use crate::units::{BlockRange, BlockSet, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
 
 const LOG_FILE: &str = "sums.log";
@@ -298,17 +298,39 @@ impl Checksums {
         Ok(intent)
     }
 
-    fn intend_write(&self, blocks: BlockRange) -> Intent {
-        let least = block_count(self.directory.limits().open_region_bytes);
-        let step = least.max(self.all_blocks().end / REGIONS_MAX);
-        let region = BlockRange::new(
-            blocks.start / step * step,
-            blocks.end.next_multiple_of(step),
-        );
-        Intent::of_write(&self.state, blocks, region)
+    /// Opens the regions of those `writes` that have data, with one sync. Each write would otherwise open its own.
+    pub(crate) async fn open_regions(self: &Arc<Self>, writes: &[WriteOp]) -> io::Result<()> {
+        let mut regions = BlockSet::default();
+        {
+            let mut state = self.state.lock();
+            for write in writes.iter().filter(|it| it.data().is_some()) {
+                if !sums::covers(&state.open, write.blocks()) {
+                    regions.insert(self.region_of(write.blocks()));
+                }
+            }
+            state.regions[0].extend(regions.iter().map(BlockRange::numbers));
+        }
+        if regions.is_empty() {
+            return Ok(());
+        }
+        let this = Arc::clone(self);
+        unblock(move || this.open_blocks(regions.iter().collect())).await
     }
 
-    /// Has the log call `runs` open. The caller must have an [`Intent`] for those that it needs. It blocks.
+    fn intend_write(&self, blocks: BlockRange) -> Intent {
+        Intent::of_write(&self.state, blocks, self.region_of(blocks))
+    }
+
+    fn region_of(&self, blocks: BlockRange) -> BlockRange {
+        let least = block_count(self.directory.limits().open_region_bytes);
+        let step = least.max(self.all_blocks().end / REGIONS_MAX);
+        BlockRange::new(
+            blocks.start / step * step,
+            blocks.end.next_multiple_of(step),
+        )
+    }
+
+    /// Has the log call `runs` open. The caller must have an [`Intent`] or a region for those that it needs. It blocks.
     fn open_blocks(&self, mut runs: Runs) -> io::Result<()> {
         let mut log = self.log.lock();
         let state = self.state.lock();

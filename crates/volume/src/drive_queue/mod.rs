@@ -80,7 +80,7 @@ pub struct CopyQueue {
 }
 
 /// Counts as one request of a copy until it is dropped.
-struct Turn<'a> {
+pub(crate) struct Turn<'a> {
     queue: &'a CopyQueue,
     cost_bytes: u64,
     began: Instant,
@@ -161,15 +161,10 @@ impl CopyQueue {
         1 << bytes.ilog2()
     }
 
-    /// Waits until the drive has room for a request of `bytes`, and then makes it with `submit`.
-    pub(crate) async fn in_turn<T>(
-        &self,
-        access: Access,
-        bytes: u64,
-        submit: impl AsyncFnOnce() -> T,
-    ) -> T {
+    /// Waits until the drive has room for a request of `bytes`, which must end before the result is dropped.
+    pub(crate) async fn turn(&self, access: Access, bytes: u64) -> Turn<'_> {
         let cost_bytes = bytes.max(COST_BYTES_MIN) / discount(access);
-        let front = self.front.lock().await;
+        let _front = self.front.lock().await;
         loop {
             let request_ended = self.request_ended.notified();
             let has_requests = self.requests.load(Relaxed) > 0;
@@ -180,13 +175,11 @@ impl CopyQueue {
             request_ended.await;
         }
         self.requests.fetch_add(1, Relaxed);
-        let _turn = Turn {
+        Turn {
             queue: self,
             cost_bytes,
             began: Instant::now(),
-        };
-        drop(front);
-        submit().await
+        }
     }
 }
 

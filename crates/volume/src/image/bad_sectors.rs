@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 
-use super::{Image, whole_blocks_in};
+use super::{Image, Room, whole_blocks_in};
 use crate::error::Corruption;
 use crate::storage::{
     Directory, Operation, block_on, file_clock, is_media_error, read_each_block, set_aside_if_bad,
@@ -78,11 +78,11 @@ impl Image {
         self.preserve(writes)?;
         let mut lacking = Vec::new();
         for write in net_effect(writes) {
-            if self.apply_from_reserve(&write).is_ok() {
+            if self.write_one(&write, Room::Reserve).is_ok() {
                 continue;
             }
             for part in parts_of(&write) {
-                match self.apply_from_reserve(&part) {
+                match self.write_one(&part, Room::Reserve) {
                     Err(error) if is_media_error(&error) && part.blocks().len() == 1 => {
                         if lacking.len() == REFUSED_BLOCKS_MAX {
                             return Err(error);
@@ -144,7 +144,7 @@ impl Image {
             freed.map(|()| self.tell_witness(began))?;
             // The write may first sync the map of holes, and reports any error that matters.
             drop(self.file.allocate(offset..offset + BLOCK_BYTES));
-            self.apply_from_reserve(&write)
+            self.write_one(&write, Room::Reserve)
         };
         // ext4 gives the same block out again if its journal commits between the two.
         replace().or_else(|_| replace())

@@ -62,7 +62,7 @@ impl Image {
         for data in self.data_in(blocks) {
             for piece in pieces(data?, WRITE_BYTES_MAX) {
                 let zeroes = vec![0; in_memory(piece.end - piece.start)];
-                self.fill(piece.start, vec![zeroes.into()])?;
+                self.fill(piece.start, zeroes.into())?;
             }
         }
         Ok(())

@@ -92,7 +92,7 @@ fn a_repair_of_the_template_leaves_no_damage_in_its_clone() {
     let file = Arc::new(SharingFile { contents, sums });
     let clone = NewImage {
         directory,
-        image: Image::new(file.clone(), 8192, None),
+        image: Image::new(file.clone(), 8192, None).into(),
         turns: CopyQueue::default(),
     };
     clone.share(&snapshot, 0..8192).unwrap();

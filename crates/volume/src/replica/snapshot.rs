@@ -17,7 +17,7 @@ use self::saved_sums::SavedSums;
 use super::ReaderBudget;
 use super::pins::Undo;
 use crate::error::VolumeError;
-use crate::image::Image;
+use crate::image::{Image, Room, WriteBatch};
 use crate::state::RecoveryPoint;
 use crate::storage::{Borrower, Directory, File, Operation, block_on, may_have_lost_writes};
 use crate::units::{
@@ -57,7 +57,7 @@ pub struct SnapshotReader {
     pieces: Mutex<BTreeMap<u64, SavedPiece>>,
     /// Once there are [`PIECES_MAX`] of those, later data is saved here. Each block is at its offset in the
     /// disk, so it takes no memory. A saved block that is in neither file was a hole.
-    overflow: OnceLock<Image>,
+    overflow: OnceLock<Arc<Image>>,
     /// Made when the first data is saved.
     sums: OnceLock<SavedSums>,
     /// How much of `file` and `overflow` is in use.
@@ -135,7 +135,7 @@ impl CopyOnWriteImage {
         for reader in self.readers() {
             reader.prepare_for(writes);
         }
-        self.image.apply_all(writes)
+        (self.image).write_blocking(WriteBatch::new(writes).preserved(), Room::Free)
     }
 
     /// Disconnects every reader, for this reason.
@@ -488,7 +488,8 @@ impl SnapshotReader {
                 offset: piece.start,
                 data,
             });
-            return self.overflow()?.apply_all(&Vec::from_iter(writes));
+            let writes = Vec::from_iter(writes);
+            return (self.overflow()?).write_blocking(WriteBatch::new(&writes), Room::Free);
         }
         let write = Operation::write(file_offset, data.concat().into());
         block_on(Arc::clone(&self.file).submit(write))?;
@@ -501,14 +502,14 @@ impl SnapshotReader {
     }
 
     /// Returns the overflow file, and makes it if there is none. Only the holder of `saving` may ask.
-    fn overflow(&self) -> io::Result<&Image> {
+    fn overflow(&self) -> io::Result<&Arc<Image>> {
         if let Some(overflow) = self.overflow.get() {
             return Ok(overflow);
         }
         let file = self.nameless_file()?;
         file.set_length(self.size_bytes)?;
         file.watch_new_blocks(None)?;
-        Ok((self.overflow).get_or_init(|| Image::new(file, self.size_bytes, None)))
+        Ok((self.overflow).get_or_init(|| Image::new(file, self.size_bytes, None).into()))
     }
 
     /// Like [`Self::overflow`], for the checksums.
@@ -529,7 +530,7 @@ impl SnapshotReader {
 
     fn files(&self) -> impl Iterator<Item = &dyn File> {
         let sums = self.sums.get().map(|it| &*it.0);
-        (std::iter::once(&*self.file).chain(self.overflow.get().map(Image::file))).chain(sums)
+        (std::iter::once(&*self.file).chain(self.overflow.get().map(|it| it.file()))).chain(sums)
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use self::sums::StagedSums;
 use crate::checksums::sums_of;
 use crate::error::Corruption;
-use crate::image::Image;
+use crate::image::{Image, Room, WriteBatch};
 use crate::state::Staging;
 use crate::storage::{Directory, Mismatch, Reader, Writer, sync_and_evict};
 use crate::units::{
@@ -35,7 +35,7 @@ pub(super) const PIECE_BYTES: u64 = 1 << 20;
 /// The staged blocks, and an index file that lists them for recovery after a crash.
 #[derive(Debug)]
 pub(super) struct Spill {
-    data: Image,
+    data: Arc<Image>,
     salt: u64,
     /// The blocks of which `data` holds the complete contents. A hole among them stands for zeroes.
     present: BlockBitmap,
@@ -60,7 +60,7 @@ impl Spill {
         let sums = StagedSums::create(directory, sums)?;
         directory.sync()?;
         let present = BlockBitmap::new(block_count(size_bytes));
-        let data = Image::new(data, size_bytes, None);
+        let data = Arc::new(Image::new(data, size_bytes, None));
         let index = Writer::new(index?, salt);
         Ok(Self {
             data,
@@ -111,7 +111,7 @@ impl Spill {
         // Whatever follows must not be taken for the continuation of what is written next.
         index.set_length(reader.offset())?;
         index.sync()?;
-        let data = Image::new(data, size_bytes, None);
+        let data = Arc::new(Image::new(data, size_bytes, None));
         let index = reader.finish()?;
         Ok(Self {
             data,
@@ -174,7 +174,8 @@ impl Spill {
             damaged.extend(self.first_wrong(edge.start, &data)?);
         }
 
-        self.data.apply_all(writes)?;
+        self.data
+            .write_blocking(WriteBatch::new(writes), Room::Free)?;
         for write in writes {
             let inside = self.blocks_inside(write);
             match write.data() {

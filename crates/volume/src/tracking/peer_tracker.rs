@@ -331,10 +331,9 @@ impl PeerTracker {
         turns: &CopyQueue,
     ) -> io::Result<Vec<WriteOp>> {
         let request_bytes = turns.request_bytes(Access::Read);
-        let read = |bytes: ByteRange| {
-            turns.in_turn(Access::Read, bytes.end - bytes.start, async move || {
-                io::Result::Ok((self.image.submit_read(bytes.clone()).await, bytes))
-            })
+        let read = async |bytes: ByteRange| {
+            let _turn = turns.turn(Access::Read, bytes.end - bytes.start).await;
+            io::Result::Ok((self.image.submit_read(bytes.clone()).await, bytes))
         };
         let runs = copy_batch.data.iter().map(|run| self.bytes(*run));
         let reads = runs.flat_map(|run| pieces(run, request_bytes)).map(read);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use tidewater_device::SECTOR_BYTES;
 
-use crate::image::{Image, TRIAL_FILE};
+use crate::image::{Image, Room, TRIAL_FILE, WriteBatch};
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, File, Operation, Slot, block_on, is_media_error};
 use crate::units::{BLOCK_BYTES, BlockSet, in_memory, pieces, within};
@@ -120,7 +120,7 @@ pub(super) fn was_moving_block(directory: &dyn Directory) -> io::Result<bool> {
 
 /// Applies `writes`, and returns the parts that bad sectors have kept from the image.
 fn apply(image: &Arc<Image>, writes: &[WriteOp]) -> io::Result<Vec<WriteOp>> {
-    match image.apply_all_from_reserve(writes) {
+    match image.write_blocking(WriteBatch::new(writes), Room::Reserve) {
         Err(error) if is_media_error(&error) => image.apply_around_bad_sectors(writes),
         result => result.map(|()| Vec::new()),
     }

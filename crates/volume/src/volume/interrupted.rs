@@ -15,6 +15,7 @@ use tidewater_ownership::Position;
 
 use super::Volume;
 use crate::error::VolumeError;
+use crate::image::{Room, WriteBatch};
 use crate::units::{ByteRange, pieces, within};
 use crate::write_op::WriteOp;
 
@@ -66,7 +67,7 @@ impl Volume {
         }
         self.expect_equal_where_unsure(offset, data)?;
         let writes = Vec::from_iter(WriteOp::sparse(offset, data));
-        self.image.apply_all_from_reserve(&writes)
+        (self.image).write_blocking(WriteBatch::new(&writes), Room::Reserve)
     }
 
     /// Like [`Volume::put_back`] for `bytes` that are to read as zeroes. It costs nothing where the image has a hole.
@@ -81,7 +82,8 @@ impl Volume {
                     &vec![0; within(&piece, piece.start).end],
                 )?;
             }
-            self.image.apply_all_from_reserve(&[WriteOp::zero(data)])
+            self.image
+                .write_blocking(WriteBatch::new(&[WriteOp::zero(data)]), Room::Reserve)
         })
     }
 

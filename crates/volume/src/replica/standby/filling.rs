@@ -4,6 +4,7 @@ use std::io;
 
 use super::{Replica, StagingArea};
 use crate::drive_queue::CopyQueue;
+use crate::image::{Room, WriteBatch};
 use crate::write_op::WriteOp;
 
 impl Replica {
@@ -22,8 +23,10 @@ impl Replica {
             }
         })?;
         if is_admitted {
-            (self.image.apply_in_turns(writes, turns))
-                .inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))?;
+            (self
+                .image
+                .write_blocking(WriteBatch::of_copy(writes, turns), Room::Free))
+            .inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))?;
         }
         Ok(is_admitted)
     }

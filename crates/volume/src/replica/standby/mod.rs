@@ -36,7 +36,7 @@ use super::tail::TAIL_FILE;
 use crate::crash;
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
-use crate::image::Image;
+use crate::image::{Image, Room, WriteBatch};
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 pub(super) use crate::storage::expect_room;
 use crate::storage::{Directory, Overwritten, Place};
@@ -140,6 +140,7 @@ struct Inner {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a replica has just one")]
 enum StagingArea {
     /// There is nothing outside the image.
     Empty,
@@ -360,7 +361,9 @@ impl Replica {
             self.admit_write(inner, writes.iter().map(WriteOp::cost_bytes).sum())?;
             match &mut inner.area {
                 StagingArea::Spill(spill) => spill.push_all(&writes, &self.image)?,
-                _ if self.point().is_none() => self.image.apply_in_turns(&writes, turns)?,
+                _ if self.point().is_none() => {
+                    (self.image).write_blocking(WriteBatch::of_copy(&writes, turns), Room::Free)?;
+                }
                 _ => {
                     let log = self.log(inner)?;
                     log.push(writes)?;

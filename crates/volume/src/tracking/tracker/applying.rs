@@ -10,6 +10,7 @@ use tokio::sync::MutexGuard;
 
 use super::Tracker;
 use crate::error::VolumeError;
+use crate::image::{Room, WriteBatch};
 use crate::replica::CopyOnWriteImage;
 use crate::storage::{block_on, is_media_error, unblock};
 use crate::tracking::backlog::AppliedBatch;
@@ -94,7 +95,7 @@ impl Tracker {
         }
         let writes = batches.iter().flat_map(|batch| &batch.writes);
         let (mut landed_bytes, mut noted_at) = (0, Instant::now());
-        let on_landed = |bytes: u64| {
+        let mut on_landed = |bytes: u64| {
             landed_bytes += bytes.max(BLOCK_BYTES);
             let now = self.write_depth.adapts().then(Instant::now);
             if landed_bytes >= ROOM_STEP_BYTES || now >= Some(noted_at + ROOM_STEP_TIME) {
@@ -110,9 +111,8 @@ impl Tracker {
         };
         let writes: Vec<_> = writes.cloned().collect();
         Self::save_for_instants(&peer_trackers, &writes).await;
-        let mut written = (self.image)
-            .write_from_reserve(&writes, &self.write_depth, on_landed)
-            .await;
+        let batch = WriteBatch::new(&writes).paced(&self.write_depth, &mut on_landed);
+        let mut written = self.image.write(batch, Room::Reserve).await;
         if written.as_ref().is_err_and(is_media_error) || self.is_moving_blocks.load(SeqCst) {
             let (this, writes) = (
                 self.this.upgrade().ok_or(VolumeError::Closed)?,

@@ -1,0 +1,66 @@
+//! The parts of [the write path](super::write) that block. Their thread must have no request on its ring.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+
+use super::{Image, Room, WriteBatch, whole_blocks_in};
+use crate::storage::{block_on, file_clock};
+use crate::units::{ByteRange, in_memory};
+use crate::write_op::WriteOp;
+
+impl Image {
+    /// Runs [`Image::write`] to its end on this thread.
+    pub(crate) fn write_blocking(
+        self: &Arc<Self>,
+        batch: WriteBatch,
+        room: Room,
+    ) -> io::Result<()> {
+        block_on(self.write(batch, room))
+    }
+
+    /// Makes one write whose old blocks have been preserved. It takes from the reserve, unless its `room` is just what is free.
+    pub(super) fn write_one(&self, write: &WriteOp, room: Room) -> io::Result<()> {
+        let make = || match write {
+            WriteOp::Data { offset, data } => self.fill(*offset, data.clone()),
+            WriteOp::Zero { .. } => {
+                self.check()?;
+                let result = self.zero(write.bytes());
+                self.write_count.fetch_add(1, Ordering::Release);
+                result
+            }
+        };
+        if room == Room::Free {
+            return make();
+        }
+        let bytes = (write.data()).map_or(0, |_| self.allocation.room_for(&write.bytes()));
+        self.reserve.spend(bytes, make)
+    }
+
+    pub(super) fn fill(&self, offset: u64, data: Bytes) -> io::Result<()> {
+        block_on(async { self.queue_write(offset, vec![data]).await })
+    }
+
+    /// Punches a hole. Part of a block cannot become a hole, so it is overwritten like any data.
+    fn zero(&self, bytes: ByteRange) -> io::Result<()> {
+        for part in self.data_at_ends(&bytes)? {
+            let zeroes = vec![0; in_memory(part.end - part.start)];
+            self.fill(part.start, zeroes.into())?;
+        }
+        let blocks = whole_blocks_in(&bytes);
+        if blocks.is_empty() || (self.is_hole(&blocks)? && !self.has_spare_blocks(&blocks)) {
+            return Ok(());
+        }
+        self.punch(blocks)
+    }
+
+    /// Makes `blocks` a hole, which in a thick image keeps its space.
+    pub(super) fn punch(&self, blocks: ByteRange) -> io::Result<()> {
+        let began = file_clock();
+        let result = self.erase(blocks.clone());
+        self.note_change(blocks);
+        result.map(|()| self.tell_witness(began))
+    }
+}

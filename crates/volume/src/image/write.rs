@@ -1,0 +1,343 @@
+//! The one path by which an image's contents change.
+//!
+//! Invariant: before a block changes, its old contents have been preserved, and the log of checksums calls it open.
+//! Suppose that an owner applies a batch with a write to block 7 and a trim of block 9. [`Image::write`] takes these steps:
+//!
+//! 1. It shows both to the [`Preserver`], if there is one, which saves the two blocks.
+//! 2. It secures the [`Room`] that the caller has asked for.
+//! 3. It opens both blocks in the checksums, with one sync.
+//! 4. It makes the trim, and then gives the drive the data, many requests at once.
+//!
+//! The first three steps may block, and so run through [`unblock`] while the batch has no request on the drive.
+//! [`Image::try_write`] is the last step alone, and refuses a write for which any other has work to do.
+
+use std::io;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+
+use super::{Image, WriteDepth};
+use crate::checksums::Intent;
+use crate::drive_queue::CopyQueue;
+use crate::error::VolumeError;
+use crate::storage::{Access, Operation, Word, file_clock, is_out_of_space, unblock};
+use crate::units::{BlockRange, ByteRange};
+use crate::write_op::{WriteOp, net_effect};
+
+/// The most data that is in flight for one batch that takes no turns, which is what a read may queue behind.
+const WRITE_DEPTH_BYTES: u64 = 4 << 20;
+/// Adjacent writes are joined until they have this much data, or [`JOINED_PARTS_MAX`] parts.
+const JOINED_BYTES_MAX: u64 = 1 << 20;
+/// A quarter of what the kernel takes in one call.
+const JOINED_PARTS_MAX: usize = 256;
+
+/// Keeps what an owner's writes overwrite.
+pub(crate) trait Preserver: Send + Sync {
+    /// Saves what `writes` are about to change. They must not be made after an error. It blocks.
+    fn preserve(&self, writes: &[WriteOp]) -> io::Result<()>;
+}
+
+/// The space that a batch may take on its file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Room {
+    /// Whatever is free. The caller has seen to the host's headroom.
+    Free,
+    /// What the host's reserve does not need, as for a guest's write that has not been acknowledged. A trim may still
+    /// use the reserve, because on XFS it needs a few free blocks itself.
+    Spare,
+    /// The reserve too, for writes that have been acknowledged.
+    Reserve,
+}
+
+/// Writes that are to have the effect of being made in order, and how the drive is given them.
+pub(crate) struct WriteBatch<'a> {
+    writes: &'a [WriteOp],
+    /// Whether the checksums open whole regions, so that the next writes there need no sync. A power cut then costs
+    /// those regions their checksums.
+    opens_regions: bool,
+    is_preserved: bool,
+    turns: Option<&'a CopyQueue>,
+    depth: Option<&'a WriteDepth>,
+    on_written: Option<&'a mut (dyn FnMut(u64) + Send)>,
+}
+
+impl<'a> WriteBatch<'a> {
+    /// Returns a batch that is worth a sync of its own, and so opens just its own blocks.
+    pub(crate) fn new(writes: &'a [WriteOp]) -> Self {
+        Self {
+            writes,
+            opens_regions: false,
+            is_preserved: false,
+            turns: None,
+            depth: None,
+            on_written: None,
+        }
+    }
+
+    /// Returns a batch of one write, which others are likely to follow.
+    pub(crate) fn single(write: &'a WriteOp) -> Self {
+        Self {
+            opens_regions: true,
+            ..Self::new(std::slice::from_ref(write))
+        }
+    }
+
+    /// Returns a part of a long copy, whose requests take `turns` with the drive's guests.
+    pub(crate) fn of_copy(writes: &'a [WriteOp], turns: &'a CopyQueue) -> Self {
+        Self {
+            opens_regions: true,
+            turns: Some(turns),
+            ..Self::new(writes)
+        }
+    }
+
+    /// Keeps to `depth`, and tells `on_written` the size of each part of the data that has landed.
+    pub(crate) fn paced(
+        self,
+        depth: &'a WriteDepth,
+        on_written: &'a mut (dyn FnMut(u64) + Send),
+    ) -> Self {
+        Self {
+            depth: Some(depth),
+            on_written: Some(on_written),
+            ..self
+        }
+    }
+
+    /// Says that the caller is itself the [`Preserver`], and has saved the old blocks.
+    pub(crate) fn preserved(self) -> Self {
+        Self {
+            is_preserved: true,
+            ..self
+        }
+    }
+}
+
+impl Image {
+    /// Makes the writes of `batch`. No write is put over a later one, even for a moment. After an error any of
+    /// them may have landed, and all have ended.
+    pub(crate) async fn write(
+        self: &Arc<Self>,
+        batch: WriteBatch<'_>,
+        room: Room,
+    ) -> io::Result<()> {
+        let preserves = !batch.is_preserved && self.has_preserver();
+        if preserves || room == Room::Spare {
+            let (image, writes) = (Arc::clone(self), batch.writes.to_vec());
+            unblock(move || {
+                if preserves {
+                    image.preserve(&writes)?;
+                }
+                image.secure(&writes, room)
+            })
+            .await?;
+        }
+        let _intent = self
+            .open_checksums(batch.writes, batch.opens_regions)
+            .await?;
+
+        let turns = batch.turns;
+        let request_bytes = turns.map_or(JOINED_BYTES_MAX, |it| it.request_bytes(Access::Write));
+        let writes = net_effect(batch.writes).into_iter();
+        let (data, trims): (Vec<_>, _) =
+            (writes.flat_map(|it| it.split(request_bytes))).partition(|it| it.data().is_some());
+        self.write_in_order(trims, room).await?;
+        let without_space = self
+            .write_at_depth(&data, request_bytes, batch, room)
+            .await?;
+        self.write_in_order(without_space, room).await
+    }
+
+    /// Queues a guest's `write`, as [`Image::write`] would with [`Room::Spare`]. It has its place in the order of writes
+    /// on return. This or its result fails with `WouldBlock` if anything must be prepared, and nothing has changed then.
+    pub(crate) fn try_write(
+        &self,
+        write: &WriteOp,
+    ) -> io::Result<impl Future<Output = io::Result<()>>> {
+        let data = (write.data()).filter(|_| self.reserve.is_whole() && !self.has_preserver());
+        let data = data.ok_or(io::ErrorKind::WouldBlock)?;
+        Ok(self.queue_write(write.bytes().start, vec![data.clone()]))
+    }
+
+    /// Shows an owner's writes to `preserver` before they are made. To set one, no write may be under way.
+    pub(crate) fn set_preserver(&self, preserver: Option<Weak<dyn Preserver>>) {
+        *self.preserver.lock() = preserver;
+    }
+
+    /// Whether a write must first be shown to a [`Preserver`].
+    pub(crate) fn has_preserver(&self) -> bool {
+        self.preserver.lock().is_some()
+    }
+
+    /// Shows the [`Preserver`] the first `step_bytes` of a coming trim of `bytes` that begin with data, and
+    /// returns the rest of the trim. The image does not change. It blocks.
+    pub(crate) fn preserve_part(&self, bytes: ByteRange, step_bytes: u64) -> io::Result<ByteRange> {
+        let Some(data) = self.data_in(bytes.clone()).next().transpose()? else {
+            return Ok(bytes.end..bytes.end);
+        };
+        let end = bytes.end.min(data.start + step_bytes);
+        self.preserve(&[WriteOp::zero(data.start..end)])?;
+        Ok(end..bytes.end)
+    }
+
+    pub(super) fn preserve(&self, writes: &[WriteOp]) -> io::Result<()> {
+        let Some(preserver) = self.preserver.lock().clone() else {
+            return Ok(());
+        };
+        (preserver.upgrade().ok_or(VolumeError::Closed)?).preserve(writes)
+    }
+
+    /// Has any checksums open the blocks or the regions of `writes`, which must end before the result is dropped.
+    async fn open_checksums(
+        &self,
+        writes: &[WriteOp],
+        opens_regions: bool,
+    ) -> io::Result<Option<Intent>> {
+        match self.checksums.as_ref().filter(|it| it.is_started()) {
+            Some(sums) if opens_regions => sums.open_regions(writes).await.map(|()| None),
+            Some(sums) => sums.intend(writes).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Makes `writes` one after the other, on a thread that may block.
+    async fn write_in_order(self: &Arc<Self>, writes: Vec<WriteOp>, room: Room) -> io::Result<()> {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let image = Arc::clone(self);
+        unblock(move || (writes.iter()).try_for_each(|write| image.write_one(write, room))).await
+    }
+
+    /// Writes `data`, many writes at once. Returns those that must be made again from the reserve.
+    async fn write_at_depth(
+        &self,
+        data: &[WriteOp],
+        request_bytes: u64,
+        mut batch: WriteBatch<'_>,
+        room: Room,
+    ) -> io::Result<Vec<WriteOp>> {
+        assert!(
+            data.is_sorted_by(|write, next| write.bytes().end <= next.bytes().start),
+            "overlapping writes are never in flight together"
+        );
+        let (turns, full_depth) = (batch.turns, WriteDepth::default());
+        let depth = batch.depth.unwrap_or(&full_depth);
+        let mut runs = adjacent_runs(data, request_bytes).peekable();
+        let mut without_space = Vec::new();
+        let mut result = Ok(());
+        let mut in_flight = FuturesUnordered::new();
+        let mut bytes_in_flight = 0;
+        loop {
+            while let Some((run, bytes)) = runs.next_if(|_| {
+                result.is_ok()
+                    && in_flight.len() < depth.get()
+                    && (turns.is_some() || bytes_in_flight < WRITE_DEPTH_BYTES)
+            }) {
+                let (queued, began) = (in_flight.len() + 1, Instant::now());
+                in_flight.push(async move {
+                    let _turn = match turns {
+                        Some(turns) => Some(turns.turn(Access::Write, bytes).await),
+                        None => None,
+                    };
+                    let parts = run.iter().filter_map(WriteOp::data).cloned().collect();
+                    let written = self.queue_write(run[0].bytes().start, parts).await;
+                    depth.note_written(queued, began.elapsed());
+                    (run, bytes, written)
+                });
+                bytes_in_flight += bytes;
+            }
+            let Some((run, bytes, written)) = in_flight.next().await else {
+                break;
+            };
+            bytes_in_flight -= bytes;
+            match written {
+                Ok(()) => batch.on_written.iter_mut().for_each(|tell| tell(bytes)),
+                Err(error) if is_out_of_space(&error) && room == Room::Reserve => {
+                    without_space.extend_from_slice(run);
+                }
+                Err(error) => result = result.and(Err(error)),
+            }
+        }
+        result.map(|()| without_space)
+    }
+
+    /// Queues a write of consecutive `parts`. It has its place in the order of writes on return.
+    pub(super) fn queue_write(
+        &self,
+        offset: u64,
+        parts: Vec<Bytes>,
+    ) -> impl Future<Output = io::Result<()>> {
+        let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
+        assert!(
+            offset + length <= self.size_bytes(),
+            "a write lies within the disk"
+        );
+        let write = Operation::Write {
+            offset,
+            parts,
+            durably: false,
+        };
+        let began = file_clock();
+        let queued = self.check().map(|()| Arc::clone(&self.file).submit(write));
+        self.note_change(offset..offset + length);
+        async move {
+            let result = queued?.await;
+            self.write_count.fetch_add(1, Ordering::Release);
+            result.map(|_| self.tell_witness(began))
+        }
+    }
+
+    /// Call once a change of `bytes` has been queued or made. A mark that came sooner could be taken, and the
+    /// old blocks be copied, before the change.
+    pub(super) fn note_change(&self, bytes: ByteRange) {
+        self.failed_reads.note_write(&bytes);
+        if self.is_migrating.load(Ordering::SeqCst)
+            && let Some(changes) = &*self.changes.lock()
+            && let Some(blocks) = BlockRange::covering(bytes).overlap(changes.whole_disk())
+        {
+            changes.set(blocks);
+        }
+    }
+
+    /// Notes that a change which `began` at this time has been made.
+    pub(super) fn tell_witness(&self, began: u64) {
+        if let Some(state) = &self.state {
+            state.witness().set(Word::ImageWritten, began);
+        }
+    }
+
+    /// Waits until every write that was queued has ended, so that the next sync covers it.
+    pub(crate) async fn drained(&self) -> io::Result<()> {
+        Arc::clone(&self.file).submit(Operation::Drain).await?;
+        self.write_count.fetch_add(1, Ordering::Release);
+        Ok(())
+    }
+}
+
+/// Groups `writes`, which are sorted data, into runs that can each be one write. Each comes with its
+/// size.
+fn adjacent_runs(
+    mut writes: &[WriteOp],
+    bytes_max: u64,
+) -> impl Iterator<Item = (&[WriteOp], u64)> {
+    std::iter::from_fn(move || {
+        let mut bytes = writes.first()?.bytes();
+        let mut count = 1;
+        while let Some(next) = writes.get(count).map(WriteOp::bytes)
+            && next.start == bytes.end
+            && next.end - bytes.start <= bytes_max
+            && count < JOINED_PARTS_MAX
+        {
+            bytes.end = next.end;
+            count += 1;
+        }
+        let run;
+        (run, writes) = writes.split_at(count);
+        Some((run, bytes.end - bytes.start))
+    })
+}
