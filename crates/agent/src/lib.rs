@@ -18,6 +18,8 @@
 //! Decisions and bookkeeping share one thread, the main runtime. Each guest's connection and each
 //! replication stream has a thread of its own, so a slow disk or peer delays nobody else.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod chores;
 mod config;
 mod context;

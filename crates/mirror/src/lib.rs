@@ -20,6 +20,8 @@
 //! [`Outbound`] and [`Inbound`] are not pure: both work on a volume, and so do disk I/O. But they
 //! use no socket and no timer, so the simulation can run them on simulated storage.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod pacing;
 mod protocol;
 mod receiver;

@@ -79,6 +79,7 @@ pub fn read_each_block(
     Ok(unreadable)
 }
 
+#[expect(clippy::disallowed_methods, reason = "it blocks")]
 fn read_block(file: &Arc<dyn File>, start: u64) -> io::Result<Buffer> {
     block_on(Arc::clone(file).submit(Operation::Read(start..start + BLOCK_BYTES)))
 }

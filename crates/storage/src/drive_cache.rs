@@ -105,6 +105,7 @@ impl DriveCache {
 
     /// Runs `flush`, and confirms its result. The data must have been handed to the drive before, so that a bad
     /// sector is not taken for a failed flush. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn flush(self: &Arc<Self>, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         self.flush_unconfirmed(flush)?;
         block_on(self.confirm())

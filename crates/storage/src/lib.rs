@@ -8,6 +8,8 @@
 //! 512-byte sectors of unsynced writes may survive, and a change to a directory survives once the
 //! directory has been synced.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod bad_sectors;
 mod catch_ups;
 pub mod data_hash;

@@ -231,6 +231,7 @@ impl Volume {
     }
 
     /// Makes one write of at most 1 MiB of data, without passing the gate. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn write_blocking(self: &Arc<Self>, write: &WriteOp) -> io::Result<()> {
         block_on(self.write(write.clone()))
     }
@@ -279,6 +280,7 @@ impl Volume {
     }
 
     /// Makes every write made so far durable. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn flush(&self) -> io::Result<()> {
         match self.tracker() {
             Some(tracker) => block_on(tracker.flush()).map(drop)?,

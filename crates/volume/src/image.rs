@@ -234,16 +234,19 @@ impl Image {
     }
 
     /// Reads `bytes`. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn read(&self, bytes: ByteRange) -> io::Result<Vec<u8>> {
         Ok(block_on(self.submit_read(bytes))?.to_vec())
     }
 
     /// Like [`Image::read`], but without a copy of the data.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn read_shared(&self, bytes: ByteRange) -> io::Result<Bytes> {
         block_on(self.submit_read(bytes)).map(Buffer::freeze)
     }
 
     /// Reads each of `pieces`, many at once. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn read_all(&self, pieces: &[ByteRange]) -> io::Result<Vec<Bytes>> {
         let read = |piece: &ByteRange| self.submit_read(piece.clone()).map_ok(Buffer::freeze);
         block_on(
@@ -271,6 +274,7 @@ impl Image {
         })
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn first_data_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
         let mut wrong = None;
         loop {
@@ -394,6 +398,7 @@ impl Image {
     }
 
     /// Makes the file's times and other attributes durable.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn sync_attributes(&self) -> io::Result<()> {
         let _synced = block_on(self.synced.lock());
         self.check()?;
@@ -423,6 +428,7 @@ impl Image {
         }
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn sync_and_raise(&self, sync_counter: Option<&SyncCounter>) -> io::Result<()> {
         let wanted = self.write_count();
         let mut synced = block_on(self.synced.lock());

@@ -14,6 +14,8 @@
 //! with its I/O at depth inside [`block_on`]. All of it reaches the device only through the traits in [`storage`], so that a simulation can run it step
 //! by step and cut the power anywhere.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod attachments;
 mod checksums;
 pub mod crash;

@@ -121,6 +121,7 @@ impl UnreadableBlocks {
     }
 
     /// Fails unless the drive can read another of the copy's files. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn expect_drive_answers(&self) -> io::Result<()> {
         let file = self.directory.open(Path::new(IDENTITY_FILE))?;
         let file = file.ok_or(io::ErrorKind::NotFound)?;

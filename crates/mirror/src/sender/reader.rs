@@ -30,6 +30,7 @@ impl Reader {
     /// data is hashed or compressed where that applies.
     ///
     /// This blocks. Copy batches may be read in any order, but must be sent in the planned order.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn read(&self, copy_batch: &CopyBatch) -> io::Result<Frame> {
         block_on(self.read_in_turns(copy_batch, &CopyQueue::default()))
     }

@@ -228,6 +228,7 @@ impl LocalFile {
         }
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn write_out_and_flush(&self, data_only: bool) -> io::Result<()> {
         let mut receipt = Receipt::default();
         let flush = || self.flusher.sync(&self.plain, data_only, &mut receipt);
@@ -239,6 +240,7 @@ impl LocalFile {
     }
 
     /// Makes `bytes` read as zeroes, by the `mode` of `fallocate` if the file system has that.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn zero(&self, bytes: ByteRange, mode: FallocateFlags) -> io::Result<()> {
         let guard = self.direct()?.lock(&bytes, Access::Write);
         block_on(guard.granted());

@@ -9,7 +9,7 @@
 //! first flushes the drive, and the second needs a lock. The lock's holder is syncing a file, and so waits for every flush.
 //! If the thread blocked on that lock, nobody would see the flush end. So asynchronous code blocks only through
 //! [`unblock`], which gives the work to another thread whenever this one has requests. Clippy's `disallowed-methods`
-//! keeps [`block_on`] out of the modules that have such code, and a debug build checks each call.
+//! keeps [`block_on`] out of such code, and a debug build checks each call.
 
 mod driver;
 mod helpers;
@@ -139,6 +139,7 @@ pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
 }
 
 /// Runs `work` to its end on a thread that no other work is waiting for.
+#[expect(clippy::disallowed_methods, reason = "another thread blocks")]
 pub async fn on_spare_thread<Work>(work: Work) -> Work::Output
 where
     Work: Future<Output: Send> + Send + 'static,
@@ -162,6 +163,7 @@ async fn join<T>(job: JoinHandle<T>) -> T {
 ///
 /// Unlike the work of [`unblock`], this may wait for a task of the calling thread, which may in turn
 /// need a blocking thread. It therefore never takes the last ones: see [`DEPENDENT_JOBS_MAX`].
+#[expect(clippy::disallowed_methods, reason = "another thread blocks")]
 pub async fn on_blocking_thread<Work>(work: Work) -> Work::Output
 where
     Work: Future<Output: Send> + Send + 'static,

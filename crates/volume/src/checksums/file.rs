@@ -391,6 +391,7 @@ impl Checksums {
     }
 
     /// Runs `work`, which replaces the whole blocks `bytes` without a write, and then makes the change `outcome`.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn replace(
         &self,
         bytes: &ByteRange,

@@ -171,6 +171,7 @@ impl Checksums {
     ///
     /// Their contents cannot tell. But no program has written to the image if its last change is earlier than
     /// the log's. Should the clock mislead, every block has a checksum, so no older one is served. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn explain(
         directory: &Arc<dyn Directory>,
         identity: &Identity,

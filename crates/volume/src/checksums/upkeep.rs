@@ -4,6 +4,8 @@
 //! A guest may be waiting for a close or a repair, so those wait for only one step of the other work. Suppose that a
 //! sweep has 300,000 pages to merge when its agent is stopped. It ends with the page at hand, and the log keeps the rest.
 
+#![expect(clippy::disallowed_methods, reason = "nothing here is asynchronous")]
+
 use std::io;
 use std::ops::Range;
 use std::path::Path;

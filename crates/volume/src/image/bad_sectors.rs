@@ -97,6 +97,7 @@ impl Image {
         Ok(lacking)
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn holds(&self, write: &WriteOp) -> bool {
         let read = Arc::clone(&self.file).submit(Operation::Read(write.bytes()));
         block_on(read).is_ok_and(|found| {

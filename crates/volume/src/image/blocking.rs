@@ -1,5 +1,7 @@
 //! The parts of [the write path](super::write) that block. Their thread must have no request on its ring.
 
+#![expect(clippy::disallowed_methods, reason = "nothing here is asynchronous")]
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

@@ -89,6 +89,7 @@ impl Log {
         }
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn start_over(file: Arc<dyn File>, salt: u64, after: Sequence, bytes: u64) -> io::Result<Self> {
         let old_bytes = file.length()?.min(reader::FILE_BYTES_MAX) / BLOCK_BYTES * BLOCK_BYTES;
         let length = bytes.max(old_bytes);
@@ -246,6 +247,7 @@ impl Growth {
     }
 }
 
+#[expect(clippy::disallowed_methods, reason = "it blocks")]
 fn fill(file: &Arc<dyn File>, bytes: ByteRange) -> io::Result<()> {
     pieces(bytes, FILL_BYTES).try_for_each(|piece| {
         let zeroes = frame::zeroes(in_memory(piece.end - piece.start)).freeze();

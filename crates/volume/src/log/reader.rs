@@ -92,6 +92,7 @@ pub fn read(
 }
 
 /// Returns what the drive durably has of `file`, with zeroes for bad sectors, and the numbers of their blocks.
+#[expect(clippy::disallowed_methods, reason = "it blocks")]
 pub(crate) fn read_whole(file: &Arc<dyn File>) -> io::Result<(Bytes, Vec<u64>)> {
     file.claim()?;
     // The last record may not be durable yet, and recovery is about to rely on it.

@@ -1,5 +1,7 @@
 //! Snapshot readers, which go on seeing one instant of the disk while the image moves past it.
 
+#![expect(clippy::disallowed_methods, reason = "nothing here is asynchronous")]
+
 mod saved_sums;
 
 use std::collections::BTreeMap;

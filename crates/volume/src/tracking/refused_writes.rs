@@ -94,6 +94,7 @@ pub(super) fn apply_committed(
 }
 
 /// Whether bad sectors keep `writes` from an open copy's image, and the drive takes a write elsewhere.
+#[expect(clippy::disallowed_methods, reason = "it blocks")]
 pub(super) fn can_move_refused_blocks(
     directory: &dyn Directory,
     image: &Image,

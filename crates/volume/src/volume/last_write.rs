@@ -73,6 +73,7 @@ impl LastWrite {
 impl Volume {
     /// Samples the last write of an untracked owner, if the guest has flushed all its writes. The caller
     /// holds `switching`, and `bar_writes` takes `write_barrier`.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(super) fn sample_last_write<'a>(
         &'a self,
         bar_writes: impl FnOnce() -> Option<RwLockWriteGuard<'a, ()>>,

@@ -141,6 +141,7 @@ impl Migration {
     }
 
     /// Makes the blocks that have been written since the last round began the next one's work.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn begin_round(&mut self) -> io::Result<()> {
         let image = &self.volume.image;
         let none = || BlockBitmap::new(block_count(self.size_bytes));

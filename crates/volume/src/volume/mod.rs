@@ -539,6 +539,7 @@ impl Volume {
         with(&self.start_tracking(&switching)?)
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn start_tracking(&self, _switching: &MutexGuard<()>) -> io::Result<Arc<Tracker>> {
         self.state.check_open()?;
         self.image.check()?;

@@ -60,6 +60,7 @@ impl Volume {
         })
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn store_higher_sequence(&self, has_flushed: bool) -> io::Result<()> {
         let Some(tracker) = self.tracker() else {
             if has_flushed {

@@ -134,6 +134,7 @@ impl Jobs {
         }
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a lane has its thread to itself")]
     fn read(&self, number: u64, copy_batch: &CopyBatch) -> io::Result<Frame> {
         self.reading.lock().insert(number, Instant::now());
         let read = || block_on(self.reader.read_writes(copy_batch, &CopyQueue::default()));

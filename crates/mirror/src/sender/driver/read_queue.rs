@@ -91,6 +91,7 @@ impl ReadQueue {
         pending
     }
 
+    #[expect(clippy::disallowed_methods, reason = "another thread blocks")]
     fn start_thread(self: &Arc<Self>) {
         let queue = Arc::clone(self);
         tidewater_blocking::spawn_blocking(move || block_on(queue.read_waiting()));

@@ -67,6 +67,7 @@ impl LocalFile {
     }
 
     /// See [`File::end_earlier_hole_map`].
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(super) fn replay_hole_map(
         &self,
         directory: &Arc<dyn Directory>,
@@ -166,6 +167,7 @@ impl LocalFile {
     }
 
     /// Copies the shared blocks in `bytes` to new ones, which the drive can drop like those of any write.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(super) fn unshare_and_list(&self, bytes: ByteRange) -> io::Result<()> {
         let direct = self.direct()?;
         let flags = FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE;
@@ -243,6 +245,7 @@ impl LocalFile {
     }
 
     /// See [`File::undo_new_blocks`].
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(super) fn undo(&self) -> io::Result<()> {
         let Some(Watch { list, .. }) = self.watch.get() else {
             return Ok(());

@@ -75,6 +75,7 @@ impl Waiter {
     const POLL_MAX: Duration = Duration::from_micros(250);
 
     /// Calls `meanwhile` once the drive has been given its work.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn wait<T>(
         &self,
         is_awaited: bool,
@@ -206,6 +207,7 @@ impl LogFile {
 
     /// Keeps zeroes written ahead of `offset`. A sync that lengthens the file would also wait for the file
     /// system's journal. Returns the file's length.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(super) fn prepare(&self, offset: u64, step_bytes: u64) -> io::Result<u64> {
         let length = self
             .file
@@ -308,6 +310,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Returns as much of `bytes` as lies before the end.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn bytes(&mut self, bytes: ByteRange) -> io::Result<Bytes> {
         let bytes = bytes.start..bytes.end.min(self.end);
         if bytes.is_empty() {

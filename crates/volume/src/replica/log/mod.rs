@@ -167,6 +167,7 @@ impl StandbyLog {
 
     /// Writes the frames that an earlier writer has left in the log's buffer to their file. Returns `false` if
     /// any may have been lost. Call this before [`StandbyLog::open`], which empties the buffer.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(super) fn save_buffer(
         directory: &dyn Directory,
         salt: u64,

@@ -27,6 +27,7 @@ const ROOM_STEP_TIME: Duration = Duration::from_millis(10);
 
 impl Tracker {
     /// Applies every staged write to the image. It blocks. After an error the writes stay staged.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn apply_staged(self: &Arc<Self>) -> io::Result<()> {
         block_on(self.log_and_apply(self.newest_sequence()))
     }

@@ -237,6 +237,7 @@ impl Tracker {
 
     /// Replaces a log that is full or broken with one that has `batch`. All earlier batches must be settled,
     /// and the caller must hold the index. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn restart_log(&self, log: &mut Option<Log>, batch: &Batch) -> io::Result<()> {
         self.check_running()?;
         let wanted_bytes = log.as_ref().map_or(0, |log| self.grown_bytes(log));
@@ -275,6 +276,7 @@ impl Tracker {
     }
 
     /// Settles and closes the log, so that the copy can be opened without it. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn close_log(self: &Arc<Self>) -> io::Result<()> {
         let mut log = block_on(self.log.lock());
         block_on(self.settle())?;

@@ -196,6 +196,7 @@ impl Tracker {
     }
 
     /// Ends tracking for good. No write may be staged or made meanwhile.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn stop(self: &Arc<Self>) -> io::Result<()> {
         self.apply_staged()?;
         let _log = block_on(self.log.lock());
@@ -214,11 +215,13 @@ impl Tracker {
     }
 
     /// Ends the task. Once this returns, the tracker writes nothing more.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn halt(&self) {
         let _log = block_on(self.log.lock());
         self.halt_with(&mut block_on(self.index.lock()));
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn halt_with(&self, index: &mut Index) {
         let mut image = block_on(self.applying.lock());
         image.disconnect_all("the copy has been closed");

@@ -1,5 +1,7 @@
 //! Adds and drops the peers' backlogs, and records their checkpoints. All of it blocks.
 
+#![expect(clippy::disallowed_methods, reason = "nothing here is asynchronous")]
+
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;

@@ -9,6 +9,7 @@ use crate::tracking::change_index::Entry;
 
 impl Tracker {
     /// Makes every applied batch durable. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn sync_image(&self) -> io::Result<()> {
         block_on(self.sync())
     }
@@ -20,6 +21,7 @@ impl Tracker {
     }
 
     /// Settles every batch that has been logged, so that recovery repeats none of them. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn record_sync(self: &Arc<Self>) -> io::Result<()> {
         block_on(self.settle())
     }

@@ -16,6 +16,7 @@ use crate::write_op::WriteOp;
 
 impl Tracker {
     /// Opens a reader of an instant that follows every write made so far. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn open_snapshot(
         self: &Arc<Self>,
         pinned_bytes_max: u64,
@@ -94,11 +95,13 @@ impl Tracker {
     }
 
     /// Whether any snapshot's reader is connected. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn has_snapshots(&self) -> bool {
         !block_on(self.applying.lock()).readers().is_empty()
     }
 
     /// Disconnects every snapshot's reader, for this reason. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn disconnect_readers(&self, why: &str) {
         block_on(self.applying.lock()).disconnect_all(why);
     }
