@@ -29,7 +29,7 @@ Each build had several flaws, and each drill ran for two to four minutes.
 | flaws | claims that were reported broken |
 | --- | --- |
 | `no-commit-replay`, `no-intent-record` and `one-batch-replayed`, together | flushed writes, stale copies, standbys' points, lag, backups, bitmaps and templates |
-| a build with `unsaved-owner-snapshot` | backups, bitmaps and templates |
+| a build with `unsaved-owner-view` | backups, bitmaps and templates |
 | a build with `no-guest-fence` | the fence, in all eight rounds |
 | a build with `own-point-exported` and `write-merged-across-cut` | the common point, in two runs of six, and a backup of a VM in one |
 | `no-destination-sync`, `no-wait-for-replicas`, `half-a-point`, `failover-hides-loss`, `point-committed-alone` | none that could be put down to them |

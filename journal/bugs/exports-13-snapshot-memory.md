@@ -18,7 +18,7 @@ It also reads at most 128 pieces at a time.
 
 ## Test
 
-`a_snapshot_stops_growing_in_memory_and_stays_one_instant` in `crates/volume/tests/snapshot_memory.rs` failed without the fix.
+`a_frozen_view_stops_growing_in_memory_and_stays_one_instant` in `crates/volume/tests/frozen_view_memory.rs` failed without the fix.
 `template_snapshot_memory_grows.py` passed in six runs of six, but with little to spare: the agent's pools of buffers grow by up to 4 MiB under its load, and it allows 6.
 
 ## Cost

@@ -11,7 +11,7 @@
 //! - A copy's *gate* admits guests' requests while it is open, and holds them while it is closed.
 //! - An [`Epoch`] is one numbered period of ownership. Each epoch has exactly one owner.
 //! - The *registry* is the controllers' consistent store. It is *restored* when it is put back from
-//!   a backup. A copy is *rolled back* when its directory is replaced by an older snapshot.
+//!   a backup. A copy is *rolled back* when its directory is replaced by an older state of itself.
 //!
 //! # How the parts fit together
 //!

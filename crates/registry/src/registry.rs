@@ -141,12 +141,12 @@ pub struct Entry {
     pub version: Revision,
 }
 
-/// A consistent snapshot of the entries under one prefix.
+/// The entries under one prefix, at one instant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {
     /// The entries, in key order.
     pub entries: Vec<Entry>,
-    /// The store's revision at the snapshot.
+    /// The store's revision at that instant.
     pub revision: Revision,
 }
 

@@ -187,19 +187,19 @@ pub enum VolumeError {
     /// The disk has grown since a migration began.
     #[error("the disk grew while it was being copied")]
     GrewDuringMigration,
-    /// More of a snapshot has been overwritten than may be kept for it.
+    /// More of a frozen view has been overwritten than may be kept for it.
     #[error("more than {bytes_max} bytes of it have been overwritten")]
-    SnapshotTooLarge {
+    FrozenViewTooLarge {
         /// The most that may be kept.
         bytes_max: u64,
     },
-    /// The data that is kept for a snapshot would use up the free space that its host must keep.
+    /// The data that is kept for a frozen view would use up the free space that its host must keep.
     #[error("its host is running out of space")]
-    SnapshotWithoutRoom,
+    FrozenViewWithoutRoom,
     /// A standby was offered a change record that it could not go on from.
     #[error("the standby is not at the owner's position")]
     StandbyElsewhere,
-    /// An earlier process has begun this backup, and may have taken its snapshot.
+    /// An earlier process has begun this backup, and may have taken its frozen view.
     #[error("the backup has been begun before")]
     ChangeRecordExists,
     /// An encoded value does not fit in its slot file.
@@ -260,8 +260,8 @@ impl VolumeError {
             | Self::HasLostBlock { .. }
             | Self::UnreadableForNow { .. }
             | Self::PointUnreadable { .. }
-            | Self::SnapshotTooLarge { .. }
-            | Self::SnapshotWithoutRoom
+            | Self::FrozenViewTooLarge { .. }
+            | Self::FrozenViewWithoutRoom
             | Self::StandbyElsewhere
             | Self::ChangeRecordExists
             | Self::ValueTooLarge { .. }

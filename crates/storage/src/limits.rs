@@ -22,9 +22,9 @@ pub struct Limits {
     pub mirror_queue_bytes: u64,
     /// The change index grows by this much at least. Growing waits for the file system's journal.
     pub log_step_bytes: u64,
-    /// The change index is compacted once this much follows its snapshot, unless the snapshot is huge.
+    /// The change index is compacted once this much follows its summary, unless the summary is huge.
     pub log_slack_bytes: u64,
-    /// Snapshots and checkpoints go into the change index in slices of this many blocks. A record ends
+    /// Summaries and checkpoints go into the change index in slices of this many blocks. A record ends
     /// once it has a quarter as many bytes.
     pub slice_blocks: u64,
     /// A standby's log is synced once this much of it is unsynced.
@@ -41,7 +41,7 @@ pub struct Limits {
     /// A standby gives up its recovery point or its pins for a block that has been unreadable for this long. The
     /// default is as long as an owner tries a write that its drive refuses.
     pub unreadable_time: Duration,
-    /// A guest's trim waits this long for its old data to be saved for an owner's snapshot, which is then given
+    /// A guest's trim waits this long for its old data to be saved for an owner's frozen view, which is then given
     /// up. The default is well below the 30 s after which a Linux guest calls its disk hung.
     pub trim_wait: Duration,
     /// Whether images can have checksums. Only the simulation does without, to take steps in the middle of a write.

@@ -80,7 +80,7 @@ pub trait RoomMaker: std::fmt::Debug + Send + Sync {
     fn await_room(&self, bytes: u64) -> bool;
 }
 
-/// Something that may use free space only until the guests need it, as a snapshot does.
+/// Something that may use free space only until the guests need it, as a frozen view does.
 pub trait Borrower: Send + Sync {
     /// Frees what it holds if the file system is about to be full. It blocks.
     fn give_back_if_short(&self);
@@ -208,7 +208,7 @@ impl Reserve {
         borrowers.push(borrower);
     }
 
-    /// Gives up overwritten blocks and then snapshots, oldest first, while the file system is about to be full. It blocks.
+    /// Gives up overwritten blocks and then frozen views, oldest first, while the file system is about to be full. It blocks.
     pub fn reclaim(&self) {
         self.overwritten.give_way_to(0);
         let borrowers = self.borrowers.lock().clone();

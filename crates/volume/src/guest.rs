@@ -331,7 +331,7 @@ impl Volume {
         self.write_with(Staging::OnThisThread, write).await
     }
 
-    /// Saves in steps what snapshots and a promoted copy's pins need of `bytes`. Once the trim is staged, every later write
+    /// Saves in steps what frozen views and a promoted copy's pins need of `bytes`. Once the trim is staged, every later write
     /// and flush would wait for all of that.
     async fn preserve_ahead_of_trim(self: &Arc<Self>, mut bytes: ByteRange) -> io::Result<()> {
         if let Some(tracker) = self.tracker() {
@@ -373,7 +373,7 @@ impl Volume {
                 {
                     must_block = true;
                 }
-                // Snapshots must give their space back, and applying the staged writes may free some or
+                // Frozen views must give their space back, and applying the staged writes may free some or
                 // allocate this write's blocks. So the write gets a second try.
                 (Err(error), tracker) if is_out_of_space(&error) && !has_lacked_space => {
                     has_lacked_space = true;

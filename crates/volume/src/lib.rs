@@ -62,8 +62,8 @@ pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
-    StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
+    CommonPoint, EarlyWrites, FrozenView, READERS_BYTES_MAX, ReaderBudget, Replica, StandbyChanges,
+    StandbyGroup, Tail, is_unreadable, pin_files,
 };
 pub use salvage::{LentSalvage, Salvage};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint, STATE_FILE};

@@ -1,6 +1,6 @@
 //! The *mark* that stands in an image for a sector whose data is lost.
 //!
-//! A mark takes the place of its sector. So logs, streams, snapshots and comparisons carry it as they carry data, no
+//! A mark takes the place of its sector. So logs, streams, frozen views and comparisons carry it as they carry data, no
 //! crash can part it from its image, and a guest's write ends it. It becomes an I/O error wherever data leaves the disk.
 //!
 //! A mark names its disk and its offset, and no guest can read one. So the only data that passes for a mark is data

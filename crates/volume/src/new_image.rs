@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::drive_queue::{CopyQueue, DriveQueue};
 use crate::image::{Image, Room, WriteBatch};
-use crate::replica::SnapshotReader;
+use crate::replica::FrozenView;
 use crate::storage::{Directory, File, expect_room};
 use crate::units::{BLOCK_BYTES, ByteRange, pieces};
 use crate::write_op::WriteOp;
@@ -48,17 +48,17 @@ impl NewImage {
         (self.image).write_blocking(WriteBatch::of_copy(writes, &self.turns), Room::Free)
     }
 
-    /// Gives `bytes`, which are whole blocks, the contents that `snapshot` sees, by sharing the blocks
+    /// Gives `bytes`, which are whole blocks, the contents that `frozen_view` sees, by sharing the blocks
     /// of its image. After an error, which is certain on a file system that cannot share, `bytes` may
     /// hold anything until [`NewImage::erase`].
-    pub fn share(&self, snapshot: &SnapshotReader, bytes: ByteRange) -> io::Result<()> {
-        if snapshot.image().may_have_lost_blocks() {
+    pub fn share(&self, frozen_view: &FrozenView, bytes: ByteRange) -> io::Result<()> {
+        if frozen_view.image().may_have_lost_blocks() {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        let file = snapshot.image().file();
+        let file = frozen_view.image().file();
         // The new disk's checksums will take its blocks as they are. A check after the sharing would
         // miss a block that has been repaired in between.
-        if snapshot
+        if frozen_view
             .image()
             .checksums()
             .is_some_and(|it| it.is_started())
@@ -66,18 +66,18 @@ impl NewImage {
             // This saves the check on a file system that cannot share.
             self.share_from(file, bytes.start..bytes.end.min(bytes.start + BLOCK_BYTES))?;
             for piece in pieces(bytes.clone(), 8 << 20) {
-                (snapshot.image()).read_all(&Vec::from_iter(pieces(piece, 1 << 20)))?;
+                (frozen_view.image()).read_all(&Vec::from_iter(pieces(piece, 1 << 20)))?;
             }
         }
         self.share_from(file, bytes.clone())?;
         // A block is saved before it changes. So each one that was shared too late is listed by now,
         // unless the reader has been disconnected.
-        for piece in (snapshot.saved_in(&bytes)).flat_map(|run| pieces(run, 1 << 20)) {
-            let data = snapshot.read(piece.clone()).map_err(io::Error::other)?;
+        for piece in (frozen_view.saved_in(&bytes)).flat_map(|run| pieces(run, 1 << 20)) {
+            let data = frozen_view.read(piece.clone()).map_err(io::Error::other)?;
             self.write(&Vec::from_iter(WriteOp::sparse(piece.start, &data.into())))?;
         }
-        snapshot.image().check_readable()?;
-        snapshot.check().map_err(io::Error::other)
+        frozen_view.image().check_readable()?;
+        frozen_view.check().map_err(io::Error::other)
     }
 
     /// Like [`NewImage::share`], for a `file` that does not change.

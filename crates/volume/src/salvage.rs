@@ -10,7 +10,7 @@ use tidewater_device::{Error, SECTOR_BYTES};
 
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, pieces};
 use crate::unreadable::GIVEN_UP_BLOCKS_MAX;
-use crate::{SnapshotReader, Volume};
+use crate::{FrozenView, Volume};
 
 /// The pause between two tries of a sector. It is a judgement.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -18,22 +18,22 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How many sectors one pass may give up.
 const SECTORS_MAX: u64 = GIVEN_UP_BLOCKS_MAX * BLOCK_BYTES / SECTOR_BYTES;
 
-/// One pass over a copy's snapshot, or over its image. The copy itself does not change, so it can be tried again.
+/// One pass over a copy's frozen view, or over its image. The copy itself does not change, so it can be tried again.
 #[derive(Debug)]
 pub struct Salvage<'a> {
     source: &'a Volume,
-    snapshot: Option<&'a SnapshotReader>,
+    frozen_view: Option<&'a FrozenView>,
     first_failure: Option<Instant>,
     /// How many more sectors may be given up.
     sectors_left: u64,
 }
 
 impl<'a> Salvage<'a> {
-    /// Begins a pass over `snapshot`, or over the image of `source` if there is none.
-    pub fn new(source: &'a Volume, snapshot: Option<&'a SnapshotReader>) -> Self {
+    /// Begins a pass over `frozen_view`, or over the image of `source` if there is none.
+    pub fn new(source: &'a Volume, frozen_view: Option<&'a FrozenView>) -> Self {
         Self {
             source,
-            snapshot,
+            frozen_view,
             first_failure: None,
             sectors_left: SECTORS_MAX,
         }
@@ -43,8 +43,8 @@ impl<'a> Salvage<'a> {
     pub fn read(&mut self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
         let (image, list) = (self.source.image(), self.source.unreadable());
         loop {
-            let read = match self.snapshot {
-                Some(snapshot) => snapshot.read_with_marks(bytes.clone()),
+            let read = match self.frozen_view {
+                Some(frozen_view) => frozen_view.read_with_marks(bytes.clone()),
                 None => image.read(bytes.clone()).map_err(Error::from),
             };
             if !matches!(read, Err(Error::Io(_))) || self.sectors_left == 0 {
@@ -76,29 +76,29 @@ impl<'a> Salvage<'a> {
 #[derive(Debug)]
 pub struct LentSalvage {
     source: Arc<Volume>,
-    snapshot: Arc<SnapshotReader>,
+    frozen_view: Arc<FrozenView>,
     /// Since when each request has failed, and how many more sectors may be given up.
     failures: Mutex<(HashMap<ByteRange, Instant>, u64)>,
 }
 
 impl LentSalvage {
-    /// Begins a pass over `snapshot`, which is one of `source`.
-    pub fn new(source: Arc<Volume>, snapshot: Arc<SnapshotReader>) -> Self {
+    /// Begins a pass over `frozen_view`, which is one of `source`.
+    pub fn new(source: Arc<Volume>, frozen_view: Arc<FrozenView>) -> Self {
         Self {
             source,
-            snapshot,
+            frozen_view,
             failures: Mutex::new((HashMap::new(), SECTORS_MAX)),
         }
     }
 
-    /// Returns the snapshot that is read.
-    pub fn snapshot(&self) -> &Arc<SnapshotReader> {
-        &self.snapshot
+    /// Returns the frozen view that is read.
+    pub fn frozen_view(&self) -> &Arc<FrozenView> {
+        &self.frozen_view
     }
 
     /// Like [`Salvage::read`], but fails until this very request has failed for long enough. It blocks.
     pub fn read(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
-        let read = self.snapshot.read_with_marks(bytes.clone());
+        let read = self.frozen_view.read_with_marks(bytes.clone());
         if !matches!(read, Err(Error::Io(_))) {
             return read;
         }
@@ -109,7 +109,7 @@ impl LentSalvage {
         }
         let mut salvage = Salvage {
             source: &self.source,
-            snapshot: Some(&self.snapshot),
+            frozen_view: Some(&self.frozen_view),
             first_failure: Some(since),
             sectors_left: *sectors_left,
         };

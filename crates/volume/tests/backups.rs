@@ -1,4 +1,4 @@
-//! An owner's change records and snapshots.
+//! An owner's change records and frozen views.
 
 mod common;
 

@@ -298,13 +298,13 @@ fn a_full_btrfs_refuses_the_writes_that_it_would_have_to_copy() {
 }
 
 #[test]
-fn an_idle_snapshot_gives_its_space_to_the_guest_of_another_disk() {
+fn an_idle_frozen_view_gives_its_space_to_the_guest_of_another_disk() {
     let Some(drive) = Drive::new("mkfs.ext4 -b 4096 -m 0", 128) else {
         return;
     };
     let volume = drive.owner(MIB, false);
     volume.write_blocking(&first_mebibyte()).unwrap();
-    let snapshot = volume.open_owner_snapshot(u64::MAX).unwrap();
+    let frozen_view = volume.open_owner_view(u64::MAX).unwrap();
     volume.write_blocking(&first_mebibyte()).unwrap();
     volume.flush().unwrap();
     drive.run("mkdir other");
@@ -314,11 +314,11 @@ fn an_idle_snapshot_gives_its_space_to_the_guest_of_another_disk() {
     });
     let other = Arc::new(Volume::create(directory, &common::identity(), MIB).unwrap());
     drive.reserve.reclaim();
-    assert_eq!(snapshot.failure(), None);
+    assert_eq!(frozen_view.failure(), None);
 
     drive.fill();
     other.write_blocking(&block_at(0)).unwrap();
-    assert!(snapshot.failure().is_some());
+    assert!(frozen_view.failure().is_some());
 }
 
 #[test]

@@ -106,7 +106,7 @@ fn open(files: &Files) -> io::Result<Volume> {
 fn recover(files: &Files) -> io::Result<String> {
     let volume = open(files)?;
     let whole = 0..volume.size_bytes();
-    let data = match volume.replica().open_snapshot(1 << 20)? {
+    let data = match volume.replica().open_frozen_view(1 << 20)? {
         Some(point) => point.read(whole).map_err(io::Error::other)?,
         None => volume.image().read(whole)?,
     };

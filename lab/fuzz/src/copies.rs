@@ -114,8 +114,8 @@ impl Copy {
     pub(crate) fn put_to_use(&self) -> Result<(), Error> {
         let volume = &self.volume;
         let (_, hello) = Inbound::open(volume, 0)?;
-        if let Some(snapshot) = volume.replica().open_snapshot(1 << 20)? {
-            may_fail(snapshot.read(0..volume.size_bytes().min(4096)));
+        if let Some(frozen_view) = volume.replica().open_frozen_view(1 << 20)? {
+            may_fail(frozen_view.read(0..volume.size_bytes().min(4096)));
         }
         volume.become_owner()?;
         black_box(volume.notes().get());

@@ -3,7 +3,7 @@
 use std::{panic, thread, time::Duration};
 
 use anyhow::Result;
-use tidewater_rig::{DeviceFault, DeviceSnapshot, Node, Operation, PowerLoss, Role};
+use tidewater_rig::{DeviceFault, Node, Operation, PowerLoss, Role, SavedDevice};
 
 use crate::{
     stalls::Stalls,
@@ -92,14 +92,14 @@ impl Trial {
     }
 
     /// Puts an `old` device in place of the host's own, or else an empty one. The host is left off.
-    pub(crate) fn replace_device(&self, host: &str, old: Option<&DeviceSnapshot>) -> Result<()> {
+    pub(crate) fn replace_device(&self, host: &str, old: Option<&SavedDevice>) -> Result<()> {
         let (node, start) = (self.cluster.node(host), self.now());
         self.storage_losses.lock().insert(host.into(), f64::MAX);
         if node.is_running() {
             self.inflict(PowerCut, host)?;
         }
         match old {
-            Some(snapshot) => node.roll_back_device(snapshot)?,
+            Some(saved_state) => node.roll_back_device(saved_state)?,
             None => node.erase_device()?,
         }
         self.storage_losses.lock().insert(host.into(), self.now());

@@ -217,20 +217,20 @@ impl LoopMount {
     }
 
     /// Copies what the device holds. The caller has frozen it.
-    pub(crate) fn copy_device_to(&self, snapshot: &Path) -> Result<()> {
+    pub(crate) fn copy_device_to(&self, saved_state: &Path) -> Result<()> {
         Command::new("cp")
             .arg("--sparse=always")
             .arg(&self.backing)
-            .arg(snapshot)
+            .arg(saved_state)
             .run()
             .map(drop)
     }
 
     /// Overwrites the device, which must have been shut down.
-    pub(crate) fn replace_device_with(&self, snapshot: &Path) -> Result<()> {
+    pub(crate) fn replace_device_with(&self, saved_state: &Path) -> Result<()> {
         Command::new("cp")
             .arg("--sparse=always")
-            .arg(snapshot)
+            .arg(saved_state)
             .arg(&self.backing)
             .run()
             .map(drop)

@@ -55,7 +55,7 @@ pub use etcd::{Etcd, EtcdTls};
 pub use file_system::{FileSystem, PowerLoss};
 pub use http::http;
 pub use network::{Network, have_root};
-pub use node::{DeviceSnapshot, ImportVolumeSnapshot, Node, Role, Snapshot};
+pub use node::{Node, Role, SavedDevice, SavedImportVolume, SavedState};
 pub use place::{Place, Traffic};
 pub use process::{Process, Run};
 pub use sandbox::Sandbox;

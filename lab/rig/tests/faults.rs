@@ -123,7 +123,7 @@ fn a_rollback_restores_a_sparse_image_with_its_holes() {
     };
     write(&ash, 1 << 39);
     write(&birch, 1 << 39);
-    let snapshot = cluster.node("ash").snapshot().unwrap();
+    let saved_state = cluster.node("ash").save_state().unwrap();
 
     write(&ash, 12345);
     let difference = image::ensure_identical(&birch, &ash).unwrap_err();
@@ -132,7 +132,7 @@ fn a_rollback_restores_a_sparse_image_with_its_holes() {
         "{difference}"
     );
 
-    cluster.node("ash").roll_back(&snapshot).unwrap();
+    cluster.node("ash").roll_back(&saved_state).unwrap();
     image::ensure_identical(&birch, &ash).unwrap();
     assert!(image::allocated_bytes(&ash).unwrap() < 1 << 20);
 }
@@ -298,9 +298,9 @@ fn a_power_cut_keeps_direct_writes_that_were_flushed_or_written_through() {
 fn a_snapshot_of_a_device_lacks_what_was_synced_after_it() {
     on_faulty_devices(|ash, path, file| {
         file.write_all_at(b"cached", 0).unwrap();
-        let snapshot = ash.snapshot_device().unwrap();
+        let saved_state = ash.save_device().unwrap();
         file.sync_all().unwrap();
-        ash.roll_back_device(&snapshot).unwrap();
+        ash.roll_back_device(&saved_state).unwrap();
         ash.restore_power().unwrap();
         assert_eq!(fs::read(path).unwrap(), b"synced");
     });
@@ -336,8 +336,8 @@ fn a_machine_goes_back_with_everything_on_it_and_an_import_volume_goes_back_alon
                 .map(|file| fs::read_to_string(file).unwrap_or_default())
         };
         write("old");
-        let machine = ash.snapshot_device().unwrap();
-        let volume = ash.snapshot_import_volume().unwrap();
+        let machine = ash.save_device().unwrap();
+        let volume = ash.save_import_volume().unwrap();
         write("new");
 
         ash.roll_back_import_volume(&volume).unwrap();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId, Position};
 use tidewater_volume::storage::{Reserve, WithReserve};
-use tidewater_volume::{BlockRange, Identity, SnapshotReader, Succession, Volume};
+use tidewater_volume::{BlockRange, FrozenView, Identity, Succession, Volume};
 
 use crate::agent::Agent;
 use crate::disk::{Disk, Fault, Files, IMAGE};
@@ -24,12 +24,12 @@ pub(crate) struct Host {
     pub agent: Agent,
     /// The size in the disk's record. A copy that is smaller grows when it starts.
     pub size_bytes: u64,
-    /// The open snapshot readers, each with the content that it saw first.
-    pub readers: Vec<(Arc<SnapshotReader>, Stamps)>,
+    /// The open frozen views, each with the content that it saw first.
+    pub readers: Vec<(Arc<FrozenView>, Stamps)>,
     /// The newest recovery point that this standby has reported as durable.
     pub promised: Position,
     /// The state of the device to which a later step may roll it back.
-    pub snapshot: Option<Files>,
+    pub saved_state: Option<Files>,
     /// The state of the device when it last held a retired copy.
     pub when_retired: Option<Files>,
 }
@@ -176,7 +176,7 @@ impl Host {
             size_bytes,
             readers: Vec::new(),
             promised: Position::default(),
-            snapshot: None,
+            saved_state: None,
             when_retired: None,
         }
     }
@@ -233,10 +233,10 @@ impl Host {
         self.disk.is_down() || self.volume.image().failure().is_some()
     }
 
-    /// Opens a snapshot reader of the standby's recovery point, and checks that it sees the disk as
+    /// Opens a frozen view of the standby's recovery point, and checks that it sees the disk as
     /// it was at that point.
-    pub(crate) fn open_snapshot(&mut self, guest: &Guest, pinned_bytes_max: u64) {
-        let Ok(Some(reader)) = self.volume.replica().open_snapshot(pinned_bytes_max) else {
+    pub(crate) fn open_frozen_view(&mut self, guest: &Guest, pinned_bytes_max: u64) {
+        let Ok(Some(reader)) = self.volume.replica().open_frozen_view(pinned_bytes_max) else {
             return;
         };
         let Some(found) = self.read(&reader) else {
@@ -252,17 +252,17 @@ impl Host {
         self.readers.push((reader, found));
     }
 
-    /// Checks that every snapshot reader still sees what it saw first.
+    /// Checks that every frozen view still sees what it saw first.
     pub(crate) fn check_readers(&self) {
         for (reader, first) in &self.readers {
             if let Some(found) = self.read(reader) {
-                expect_equal(&found, first, "a snapshot reader never changes");
+                expect_equal(&found, first, "a frozen view never changes");
             }
         }
     }
 
     /// Reads the whole snapshot. Returns `None` if the reader has been disconnected.
-    pub(crate) fn read(&self, reader: &SnapshotReader) -> Option<Stamps> {
+    pub(crate) fn read(&self, reader: &FrozenView) -> Option<Stamps> {
         self.disk
             .without_faults(|| reader.read(0..reader.size_bytes()))
             .ok()

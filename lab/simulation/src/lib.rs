@@ -47,9 +47,7 @@ mod stream;
 mod vm;
 mod world;
 
-pub use disk::{
-    BadSector, DirectorySnapshot, Disk, Fault, ImageSnapshot, SilentFault, interleaved,
-};
+pub use disk::{BadSector, Disk, Fault, SavedDirectory, SavedImage, SilentFault, interleaved};
 pub use drives::{Drives, with_checksums};
 pub use failover::explore_failover;
 pub use host::new_identity;
@@ -59,4 +57,4 @@ pub use random::{
 };
 pub use seeds::seeds;
 pub use vm::explore_common_points;
-pub use world::{Peer, Snapshot, World};
+pub use world::{Peer, SavedState, World};

@@ -45,7 +45,7 @@ pub(crate) enum Action {
     Exchange,
     Fold,
     Verify,
-    OpenSnapshot,
+    OpenFrozenView,
     StartMove,
     AbortMove,
     StepAgents,
@@ -60,7 +60,7 @@ pub(crate) enum Action {
     Arm,
     Crash,
     Repair,
-    Snapshot,
+    SaveState,
     RollBack,
     Damage,
     BadSector,
@@ -92,7 +92,7 @@ const WEIGHTS: [(Action, usize); 33] = [
     (Action::Exchange, 24),
     (Action::Fold, 12),
     (Action::Verify, 4),
-    (Action::OpenSnapshot, 6),
+    (Action::OpenFrozenView, 6),
     (Action::StartMove, 2),
     (Action::AbortMove, 2),
     (Action::StepAgents, 30),
@@ -105,7 +105,7 @@ const WEIGHTS: [(Action, usize); 33] = [
     (Action::Arm, 6),
     (Action::Crash, 2),
     (Action::Repair, 8),
-    (Action::Snapshot, 1),
+    (Action::SaveState, 1),
     (Action::RollBack, 1),
     (Action::Damage, 1),
 ];
@@ -163,11 +163,11 @@ pub fn explore_preparation() {
 pub fn explore_owner_rollback() {
     let (world, actions) = random_world(&[Action::BumpSequence; 12]);
     take_steps(&world, &actions, fastrand::usize(..STEPS / 2));
-    let snapshot = world.borrow().snapshot(None);
+    let saved_state = world.borrow().save_state(None);
     take_steps(&world, &actions, any(&[0, 1, 5, 50]));
     let world = &mut *world.borrow_mut();
     world.end_faults();
-    world.expect_rollback_to_be_noticed(&snapshot);
+    world.expect_rollback_to_be_noticed(&saved_state);
 }
 
 /// Like [`explore_returns`], with backups from the owner and from the standby. It ends with a
@@ -202,7 +202,7 @@ fn explore_backups_with(more: Vec<Action>) {
     world.borrow_mut().registry.is_evacuating = fastrand::bool();
     world.borrow_mut().guest.instants = Some(Vec::new());
     take_steps(&world, &actions, STEPS);
-    let snapshot = world.borrow().snapshot(None);
+    let saved_state = world.borrow().save_state(None);
     take_steps(&world, &actions, 60);
     let world = &mut *world.borrow_mut();
     if fastrand::bool() {
@@ -211,7 +211,7 @@ fn explore_backups_with(more: Vec<Action>) {
     }
     world.end_faults();
     world.changes_since_backup();
-    world.expect_backups_to_survive_rollback(&snapshot);
+    world.expect_backups_to_survive_rollback(&saved_state);
 }
 
 fn explore_with(more: &[Action]) {
@@ -428,11 +428,11 @@ impl World {
                 });
                 self.verify(peer);
             }
-            Action::OpenSnapshot => {
+            Action::OpenFrozenView => {
                 let standby = &mut self.peers[Peer::Standby as usize];
                 standby.check_readers();
                 standby.readers.retain(|_| fastrand::u8(..3) > 0);
-                standby.open_snapshot(&self.guest, any(&[16 << 10, u64::MAX]));
+                standby.open_frozen_view(&self.guest, any(&[16 << 10, u64::MAX]));
             }
             Action::StartMove => self.start_move(peer),
             Action::AbortMove => self.abort_move(),
@@ -454,8 +454,8 @@ impl World {
             Action::Crash if fastrand::u8(..4) == 0 => self.stop_and_start(host),
             Action::Crash => self.crash(host, any(&[Fault::Kill, Fault::PowerCut])),
             Action::Repair => self.repair(host),
-            Action::Snapshot => {
-                self.peers[peer as usize].snapshot = Some(self.disk(Some(peer)).snapshot());
+            Action::SaveState => {
+                self.peers[peer as usize].saved_state = Some(self.disk(Some(peer)).save_state());
             }
             // A replica that may have won the disk is an owner, whose rollback has its own test.
             Action::RollBack if self.may_have_won(peer) => {}
@@ -466,7 +466,7 @@ impl World {
                 let replica = &mut self.peers[peer as usize];
                 replica
                     .disk
-                    .restore(replica.snapshot.take().unwrap_or_default());
+                    .restore(replica.saved_state.take().unwrap_or_default());
                 replica.promised = Position::default();
             }
             Action::Damage => self.damage(host),

@@ -118,9 +118,9 @@ fn a_folded_block_stays_in_a_standbys_change_record_after_a_power_cut() {
     });
 }
 
-/// Trims all of a full disk that has a snapshot. Returns what the snapshot then reads, and whether it was
+/// Trims all of a full disk that has a frozen view. Returns what the frozen view then reads, and whether it was
 /// given up before the trim was staged.
-fn trim_under_snapshot(trim_wait: std::time::Duration) -> (Option<Vec<u8>>, bool) {
+fn trim_under_frozen_view(trim_wait: std::time::Duration) -> (Option<Vec<u8>>, bool) {
     let disk = Disk::new(Limits {
         trim_wait,
         ..Limits::default()
@@ -130,16 +130,19 @@ fn trim_under_snapshot(trim_wait: std::time::Duration) -> (Option<Vec<u8>>, bool
     volume.become_owner().unwrap();
     let data = vec![7; 1 << 16].into();
     (volume.write_blocking(&WriteOp::Data { offset: 0, data })).unwrap();
-    let snapshot = volume.open_owner_snapshot(u64::MAX).unwrap();
+    let frozen_view = volume.open_owner_view(u64::MAX).unwrap();
     volume.write_blocking(&WriteOp::zero(0..1 << 16)).unwrap();
-    let is_given_up_at_once = snapshot.was_trimmed();
+    let is_given_up_at_once = frozen_view.was_trimmed();
     volume.apply_staged().unwrap();
-    (snapshot.read(0..1 << 16).ok(), is_given_up_at_once)
+    (frozen_view.read(0..1 << 16).ok(), is_given_up_at_once)
 }
 
 #[test]
-fn a_trim_that_would_wait_too_long_gives_up_an_owners_snapshot() {
-    let patient = trim_under_snapshot(std::time::Duration::from_hours(1));
+fn a_trim_that_would_wait_too_long_gives_up_an_owners_frozen_view() {
+    let patient = trim_under_frozen_view(std::time::Duration::from_hours(1));
     assert_eq!(patient, (Some(vec![7; 1 << 16]), false));
-    assert_eq!(trim_under_snapshot(std::time::Duration::ZERO), (None, true));
+    assert_eq!(
+        trim_under_frozen_view(std::time::Duration::ZERO),
+        (None, true)
+    );
 }

@@ -40,7 +40,7 @@ fn blocks_in_image(volume: &Volume, mark: u8) -> u64 {
 }
 
 fn blocks_at_point(volume: &Volume, mark: u8) -> u64 {
-    let reader = volume.replica().open_snapshot(0).unwrap().unwrap();
+    let reader = volume.replica().open_frozen_view(0).unwrap().unwrap();
     count_blocks(&reader.read(0..SIZE_BYTES).unwrap(), mark)
 }
 
@@ -255,7 +255,7 @@ fn a_reader_sees_exactly_one_point_while_the_stream_and_folding_run_on_other_thr
             });
             let reading = scope.spawn(move || {
                 while !stream.is_finished() {
-                    let reader = replica.open_snapshot(u64::MAX).unwrap().unwrap();
+                    let reader = replica.open_frozen_view(u64::MAX).unwrap().unwrap();
                     std::thread::yield_now();
                     let mark = u8::try_from(reader.point().position.sequence.0).unwrap();
                     assert_eq!(
@@ -277,7 +277,7 @@ fn saving_old_blocks_for_a_reader_never_walks_the_image() {
     let (disk, volume) = catching_up();
     let replica = volume.replica();
     replica.seal_point(point(1), true).unwrap();
-    let reader = replica.open_snapshot(u64::MAX).unwrap().unwrap();
+    let reader = replica.open_frozen_view(u64::MAX).unwrap().unwrap();
     let trim = WriteOp::zero(8 * BLOCK_BYTES..40 * BLOCK_BYTES);
     replica.apply_all(vec![write(3, 2), trim]).unwrap();
     replica.seal_point(point(2), true).unwrap();

@@ -208,8 +208,8 @@ fn no_checkpoint_is_saved_once_a_reader_has_found_the_log_damaged() {
     standby.damage_log(&[1, 2]);
     // The first reader meets the damage, and the second makes the standby give up its point.
     let replica = standby.volume.replica();
-    replica.open_snapshot(0).unwrap_err();
-    assert!(replica.open_snapshot(0).unwrap().is_none());
+    replica.open_frozen_view(0).unwrap_err();
+    assert!(replica.open_frozen_view(0).unwrap().is_none());
     Inbound::save(&standby.volume, CHECKPOINT).unwrap_err();
     standby.assert_starts_over();
 }

@@ -28,8 +28,8 @@ fn world_with_early_write() -> World {
 /// Returns the first block as the standby's newest recovery point has it.
 fn first_block_of_standby(world: &World) -> Vec<u8> {
     let replica = world.volume(Some(Standby)).replica();
-    let snapshot = replica.open_snapshot(u64::MAX).unwrap().unwrap();
-    snapshot.read(0..BLOCK_BYTES).unwrap()
+    let frozen_view = replica.open_frozen_view(u64::MAX).unwrap().unwrap();
+    frozen_view.read(0..BLOCK_BYTES).unwrap()
 }
 
 #[test]

@@ -271,9 +271,9 @@ fn damage_to_the_write_buffer_undoes_no_flushed_write() {
 #[test]
 fn the_write_buffer_hides_no_rollback_of_the_device() {
     let (disk, volume) = owner(64 << 10);
-    let (snapshot, position) = (disk.snapshot_beside_image(), volume.sent_position());
+    let (saved_state, position) = (disk.save_beside_image(), volume.sent_position());
     commit(&volume, &data(0, 4096, 1)).unwrap();
-    disk.revert_beside_image(snapshot);
+    disk.revert_beside_image(saved_state);
     assert_eq!(
         reopen(&disk, Fault::Kill).unwrap().sent_position(),
         position

@@ -8,7 +8,7 @@ use tidewater_mirror::{Inbound, Outbound, SendAllowance};
 use tidewater_ownership::{CopyId, Cut, CutId};
 use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, seeds};
 use tidewater_volume::storage::{Limits, block_on};
-use tidewater_volume::{BLOCK_BYTES, SnapshotReader, StandbyGroup, Volume, WriteOp, take_cut};
+use tidewater_volume::{BLOCK_BYTES, FrozenView, StandbyGroup, Volume, WriteOp, take_cut};
 
 const SECTORS: u64 = 1024;
 const MIB: u64 = 1 << 20;
@@ -77,22 +77,22 @@ fn a_large_trim_gives_the_instant_up_instead_of_waiting_for_its_blocks_to_be_sav
         };
         let mut world = World::new(SECTORS, 0..0, limits);
         world.write(0..SECTORS);
-        let snapshot = (0..300).find_map(|_| {
+        let frozen_view = (0..300).find_map(|_| {
             for _ in 0..4 {
                 let start = fastrand::u64(..SECTORS - 64);
                 world.write(start..start + 64);
             }
             world.volume(None).apply_staged().unwrap();
-            let before = snapshot_of(&world);
+            let before = frozen_view_of(&world);
             world.connect(Peer::Standby);
             world.exchange(Peer::Standby);
-            snapshot_of(&world).filter(|_| before.is_none())
+            frozen_view_of(&world).filter(|_| before.is_none())
         });
-        let snapshot = snapshot.expect("the standby is outrun");
+        let frozen_view = frozen_view.expect("the standby is outrun");
         world.submit_write(&WriteOp::zero(0..SECTORS * 512));
         world.flush();
         world.volume(None).apply_staged().unwrap();
-        assert!(snapshot.was_trimmed());
+        assert!(frozen_view.was_trimmed());
         (0..50).for_each(|_| outrun_once(&mut world));
         world.converge(Peer::Standby);
     });
@@ -141,10 +141,10 @@ fn an_outrun_standby_passes_through_cuts_that_lie_among_staged_writes() {
     });
 }
 
-fn snapshot_of(world: &World) -> Option<Arc<SnapshotReader>> {
+fn frozen_view_of(world: &World) -> Option<Arc<FrozenView>> {
     let standby = world.volume(Some(Peer::Standby)).identity().copy;
     let peer_tracker = world.volume(None).tracker()?.peer_tracker(standby)?;
-    peer_tracker.backlog().snapshot().cloned()
+    peer_tracker.backlog().frozen_view().cloned()
 }
 
 /// Returns the limit that the stream to a standby of an empty disk sets, once its first pass is over.

@@ -237,13 +237,13 @@ fn a_rollback_of_the_owner_is_noticed_or_undone_and_a_power_cut_is_never_taken_f
         };
         let mut pair = Pair::new(limits);
         let (mut written, mut flushed) = ([0; BLOCKS], [0; BLOCKS]);
-        let mut snapshot = None;
+        let mut saved_state = None;
         for mark in 1..fastrand::u8(2..30) {
             match fastrand::u8(..8) {
                 0 => {
-                    snapshot = Some((
-                        pair.disks[0].snapshot_beside_image(),
-                        pair.disks[0].snapshot_image(),
+                    saved_state = Some((
+                        pair.disks[0].save_beside_image(),
+                        pair.disks[0].save_image(),
                     ));
                     continue;
                 }
@@ -264,8 +264,8 @@ fn a_rollback_of_the_owner_is_noticed_or_undone_and_a_power_cut_is_never_taken_f
             };
         }
 
-        let is_rolled_back = snapshot.is_some();
-        if let Some((files, image)) = snapshot {
+        let is_rolled_back = saved_state.is_some();
+        if let Some((files, image)) = saved_state {
             pair.disks[0].revert_beside_image(files);
             pair.disks[0].revert_image(image);
         }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Validity};
-use tidewater_simulation::{Disk, Fault, ImageSnapshot, interleaved, new_identity, seeds};
+use tidewater_simulation::{Disk, Fault, SavedImage, interleaved, new_identity, seeds};
 use tidewater_volume::{PackedBlocks, ResumeState, Volume, WriteOp};
 
 const SIZE_BYTES: u64 = 1 << 16;
@@ -23,8 +23,8 @@ fn open(disk: &Disk) -> io::Result<Arc<Volume>> {
     Volume::open(Arc::new(disk.clone())).map(|volume| Arc::new(volume.expect("the copy exists")))
 }
 
-fn revert(disk: &Disk, snapshot: ImageSnapshot) -> Arc<Volume> {
-    disk.revert_image(snapshot);
+fn revert(disk: &Disk, saved_state: SavedImage) -> Arc<Volume> {
+    disk.revert_image(saved_state);
     disk.restart();
     open(disk).unwrap()
 }
@@ -53,11 +53,11 @@ fn is_quarantined(volume: &Arc<Volume>) -> bool {
 }
 
 /// Runs `work`, and returns a snapshot of the image from just before any one of its operations.
-fn snapshot_during(disk: &Disk, work: impl FnOnce()) -> ImageSnapshot {
-    let snapshots = Rc::new(RefCell::new(Vec::new()));
-    let (disk, taken) = (disk.clone(), Rc::clone(&snapshots));
-    interleaved(move || taken.borrow_mut().push(disk.snapshot_image()), work);
-    fastrand::choice(snapshots.take()).expect("the work does some I/O")
+fn save_during(disk: &Disk, work: impl FnOnce()) -> SavedImage {
+    let saved_states = Rc::new(RefCell::new(Vec::new()));
+    let (disk, taken) = (disk.clone(), Rc::clone(&saved_states));
+    interleaved(move || taken.borrow_mut().push(disk.save_image()), work);
+    fastrand::choice(saved_states.take()).expect("the work does some I/O")
 }
 
 fn take_random_step(volume: &Arc<Volume>) -> io::Result<()> {
@@ -95,13 +95,13 @@ fn a_tracked_flush_is_never_undone_without_notice() {
     seeds(0..1000, || {
         let (disk, volume) = create();
         track(&volume).unwrap();
-        let snapshot = snapshot_during(&disk, || {
+        let saved_state = save_during(&disk, || {
             write_and_flush(&volume, 1).unwrap();
             // Recovery applies the last batch again, which would repair the image by chance.
             volume.write_blocking(&WriteOp::zero(4096..8192)).unwrap();
             volume.apply_staged().unwrap();
         });
-        let volume = revert(&disk, snapshot);
+        let volume = revert(&disk, saved_state);
         assert!(is_quarantined(&volume) || read(&volume) == 1);
     });
 }
@@ -110,7 +110,7 @@ fn a_tracked_flush_is_never_undone_without_notice() {
 fn an_untracked_flush_is_protected_by_a_report_a_new_peer_a_stop_or_a_restart() {
     seeds(0..1000, || {
         let (disk, volume) = create();
-        let snapshot = snapshot_during(&disk, || {
+        let saved_state = save_during(&disk, || {
             write_and_flush(&volume, 1).unwrap();
             match fastrand::u8(..4) {
                 0 => volume.bump_durable_sequence().unwrap(),
@@ -119,7 +119,7 @@ fn an_untracked_flush_is_protected_by_a_report_a_new_peer_a_stop_or_a_restart() 
                 _ => drop(open(&disk).unwrap()),
             }
         });
-        let volume = revert(&disk, snapshot);
+        let volume = revert(&disk, saved_state);
         assert!(is_quarantined(&volume) || read(&volume) == 1);
     });
 }
@@ -129,9 +129,9 @@ fn logs_that_were_rolled_back_are_never_replayed_over_a_later_flush() {
     seeds(0..1000, || {
         let (disk, volume) = create();
         track(&volume).unwrap();
-        let snapshots = Rc::new(RefCell::new(Vec::new()));
-        let (watched, taken) = (disk.clone(), Rc::clone(&snapshots));
-        let take = move || taken.borrow_mut().push(watched.snapshot_beside_image());
+        let saved_states = Rc::new(RefCell::new(Vec::new()));
+        let (watched, taken) = (disk.clone(), Rc::clone(&saved_states));
+        let take = move || taken.borrow_mut().push(watched.save_beside_image());
         interleaved(take, || {
             write(&volume, 1).unwrap();
             volume.apply_staged().unwrap();
@@ -142,7 +142,7 @@ fn logs_that_were_rolled_back_are_never_replayed_over_a_later_flush() {
         });
         write_and_flush(&volume, 3).unwrap();
 
-        disk.revert_beside_image(fastrand::choice(snapshots.take()).unwrap());
+        disk.revert_beside_image(fastrand::choice(saved_states.take()).unwrap());
         disk.restart();
         let volume = open(&disk).unwrap();
         assert_eq!(read(&volume), 3);
@@ -173,11 +173,11 @@ fn a_flush_is_never_undone_without_notice_although_the_counter_is_refused() {
     write_and_flush(&volume, 1).unwrap();
     volume.bump_durable_sequence().unwrap();
     disk.fill();
-    let snapshot = disk.snapshot_image();
+    let saved_state = disk.save_image();
     write_and_flush(&volume, 2).unwrap();
     volume.bump_durable_sequence().unwrap();
 
-    assert!(is_quarantined(&revert(&disk, snapshot)));
+    assert!(is_quarantined(&revert(&disk, saved_state)));
 }
 
 #[test]
@@ -185,13 +185,13 @@ fn a_reverted_image_is_left_as_it_was_and_has_no_position() {
     let (disk, volume) = create();
     track(&volume).unwrap();
     write_and_flush(&volume, 1).unwrap();
-    let snapshot = disk.snapshot_image();
+    let saved_state = disk.save_image();
     volume.grow(2 * SIZE_BYTES).unwrap();
     write_and_flush(&volume, 2).unwrap();
     volume.bump_durable_sequence().unwrap();
     write(&volume, 3).unwrap();
 
-    let mut volume = revert(&disk, snapshot);
+    let mut volume = revert(&disk, saved_state);
     for _ in 0..10 {
         assert!(is_quarantined(&volume));
         assert_eq!(volume.durable_position(), Position::default());
@@ -205,14 +205,14 @@ fn a_reverted_image_is_left_as_it_was_and_has_no_position() {
 fn a_file_system_that_refuses_the_counter_still_takes_flushes() {
     let (disk, volume) = create();
     write_and_flush(&volume, 1).unwrap();
-    let snapshot = disk.snapshot_image();
+    let saved_state = disk.save_image();
     disk.fill();
     write_and_flush(&volume, 2).unwrap();
     volume.bump_durable_sequence().unwrap();
 
     disk.make_room();
     volume.close().unwrap();
-    assert!(is_quarantined(&revert(&disk, snapshot)));
+    assert!(is_quarantined(&revert(&disk, saved_state)));
 }
 
 /// Makes an owner that tracks its writes for a peer.
@@ -240,11 +240,11 @@ fn has_backlog(volume: &Volume) -> bool {
 fn no_backlog_is_trusted_that_was_rolled_back_before_the_counter_had_risen() {
     seeds(0..20, || {
         let (disk, volume) = create_with_backlog();
-        let snapshot = disk.snapshot_beside_image();
+        let saved_state = disk.save_beside_image();
         write(&volume, 1).unwrap();
         volume.apply_staged().unwrap();
 
-        disk.revert_beside_image(snapshot);
+        disk.revert_beside_image(saved_state);
         disk.restart();
         assert!(!has_backlog(&open(&disk).unwrap()));
     });

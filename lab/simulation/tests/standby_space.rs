@@ -142,7 +142,7 @@ fn send(volume: &Volume, mark: u8) -> io::Result<()> {
 }
 
 fn is_filled_with(volume: &Volume, mark: u8) -> bool {
-    let reader = volume.replica().open_snapshot(0).unwrap().unwrap();
+    let reader = volume.replica().open_frozen_view(0).unwrap().unwrap();
     reader.read(0..SIZE_MIB * MIB).unwrap() == vec![mark; 12 << 20]
 }
 
@@ -275,7 +275,13 @@ fn the_readers_of_a_disk_share_one_limit_on_old_data() {
     };
     advance(1);
     let budget = Arc::new(ReaderBudget::default());
-    let open = |_| volume.replica().open_snapshot(u64::MAX).unwrap().unwrap();
+    let open = |_| {
+        volume
+            .replica()
+            .open_frozen_view(u64::MAX)
+            .unwrap()
+            .unwrap()
+    };
     let readers = Vec::from_iter((0..8).map(open));
     (readers.iter()).for_each(|reader| budget.admit(DiskId::nil(), reader));
     advance(2);
@@ -289,7 +295,13 @@ fn the_disk_whose_readers_use_most_of_the_hosts_memory_loses_them() {
     let budget = Arc::new(ReaderBudget::with_memory(MIB));
     let trimmed_with_readers = |disk, readers, trims| {
         let volume = standby(Arc::new(Disk::default()), 64 << 30);
-        let open = |_| volume.replica().open_snapshot(u64::MAX).unwrap().unwrap();
+        let open = |_| {
+            volume
+                .replica()
+                .open_frozen_view(u64::MAX)
+                .unwrap()
+                .unwrap()
+        };
         let readers = Vec::from_iter((0..readers).map(open));
         (readers.iter()).for_each(|reader| budget.admit(DiskId::from_u128(disk), reader));
         let trim = |number: u64| WriteOp::zero(number * 64 * MIB..number * 64 * MIB + 4096);

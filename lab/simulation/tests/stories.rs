@@ -465,13 +465,13 @@ fn a_checkpoint_that_a_rollback_undid_is_not_mistaken_for_the_one_that_took_its_
         run_story(|world| {
             fill(world);
             world.converge(Destination);
-            let earlier = world.snapshot(Some(Destination));
+            let earlier = world.save_state(Some(Destination));
 
             // The peer saves a checkpoint, and is rolled back before the owner hears of that.
             world.write(0..8);
             world.flush();
             world.deliver(Destination);
-            let later = world.snapshot(Some(Destination));
+            let later = world.save_state(Some(Destination));
             world.roll_back(Destination, &earlier);
             if restarts_owner {
                 let tracker = world.volume(None).tracker().unwrap();

@@ -7,7 +7,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tidewater_mirror::{Cutter, Mirror};
 use tidewater_ownership::{BackupId, CopyId, CutId, DiskId, DiskRecord};
-use tidewater_volume::{CommonPoint, SnapshotReader, StandbyGroup, Volume};
+use tidewater_volume::{CommonPoint, FrozenView, StandbyGroup, Volume};
 
 /// The host's part in common points, both as an owner and as the standbys' host.
 #[derive(Debug, Default)]
@@ -93,7 +93,7 @@ impl CommonPoints {
         holder: Holder,
         disk: DiskId,
         cut: CutId,
-    ) -> Option<Arc<SnapshotReader>> {
+    ) -> Option<Arc<FrozenView>> {
         let held = self.held.lock();
         let own = held.iter().filter(|(other, _)| *other == holder);
         let mut points = own.filter_map(|(_, point)| point.upgrade());

@@ -50,7 +50,7 @@ impl KnownDisks {
     /// Whether the disk that a guest has opened is deleted, and another has its name. Reports name disks, and
     /// so leave such a guest out.
     pub(crate) fn is_replaced(&self, id: DiskId, name: &DiskName) -> bool {
-        // The export of a snapshot or a backup has no id.
+        // The export of a frozen view or a backup has no id.
         !id.is_nil() && !self.ids.contains(&id) && self.names.contains(name)
     }
 }

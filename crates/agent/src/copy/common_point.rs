@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_ownership::{DiskRecord, Mode, Role};
-use tidewater_volume::{SnapshotReader, StandbyGroup, unblock};
+use tidewater_volume::{FrozenView, StandbyGroup, unblock};
 
 use super::handle::LocalCopy;
 
@@ -66,10 +66,10 @@ impl LocalCopy {
     pub(crate) async fn open_point(
         &self,
         pinned_bytes_max: u64,
-    ) -> io::Result<Option<Arc<SnapshotReader>>> {
+    ) -> io::Result<Option<Arc<FrozenView>>> {
         let volume = Arc::clone(&self.volume);
         if !(self.record_cache.record()).is_some_and(|record| record.needs_common_point()) {
-            return unblock(move || volume.replica().open_snapshot(pinned_bytes_max)).await;
+            return unblock(move || volume.replica().open_frozen_view(pinned_bytes_max)).await;
         }
         let Some(group) = self.standby_group() else {
             return Ok(None);

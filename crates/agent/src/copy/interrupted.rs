@@ -20,7 +20,7 @@ use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{CopyLocation, DiskRecord, Position, Role};
 use tidewater_transport::Connection;
-use tidewater_volume::{ByteRange, SnapshotReader, Tail, Volume, VolumeError, pieces};
+use tidewater_volume::{ByteRange, FrozenView, Tail, Volume, VolumeError, pieces};
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
@@ -29,7 +29,7 @@ use super::point_reader::{
     EXTENTS_SPAN_BYTES, Layout, PIECE_BYTES, PIECES_IN_FLIGHT, REPLY_TIMEOUT, ReadError, layout,
     on_blocking_thread, read_bytes,
 };
-use crate::export::snapshot::SnapshotWithMarks;
+use crate::export::frozen_view::FrozenWithMarks;
 use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{PeerRequest, PeerResponse, dial, send_response};
 use crate::peer::socket_route::overhead;
@@ -289,9 +289,10 @@ pub(crate) async fn lend_writes(
     copy: Arc<LocalCopy>,
     mut connection: Connection,
 ) -> io::Result<()> {
-    let opened = on_blocking_thread(&copy.volume, |volume| volume.replica().open_snapshot(0)).await;
+    let opened =
+        on_blocking_thread(&copy.volume, |volume| volume.replica().open_frozen_view(0)).await;
     match opened.inspect_err(|error| tracing::warn!(%error, "cannot lend the recovery point")) {
-        Ok(Some(snapshot)) => lend(copy, connection, snapshot, None).await,
+        Ok(Some(frozen_view)) => lend(copy, connection, frozen_view, None).await,
         _ => send_response(&mut connection, &PeerResponse::NoPoint).await,
     }
 }
@@ -307,7 +308,7 @@ pub(crate) async fn lend_tail(
     })
     .await
     {
-        Ok(Some((snapshot, tail))) => lend(copy, connection, snapshot, Some(tail)).await,
+        Ok(Some((frozen_view, tail))) => lend(copy, connection, frozen_view, Some(tail)).await,
         Ok(None) => send_response(&mut connection, &PeerResponse::NoPoint).await,
         Err(error) => {
             send_response(&mut connection, &PeerResponse::Refused(error.to_string())).await
@@ -318,18 +319,18 @@ pub(crate) async fn lend_tail(
 async fn lend(
     copy: Arc<LocalCopy>,
     mut connection: Connection,
-    snapshot: Arc<SnapshotReader>,
+    frozen_view: Arc<FrozenView>,
     tail: Option<Tail>,
 ) -> io::Result<()> {
     // The owner would put this image's bytes, which may be older, over flushed ones.
     if copy.volume.replica().has_unproven_point() {
         return send_response(&mut connection, &PeerResponse::NoPoint).await;
     }
-    let mut point = snapshot.point();
+    let mut point = frozen_view.point();
     point.position = tail.as_ref().map_or(point.position, |tail| tail.position);
     let offer = PeerResponse::Fetch {
         point,
-        size_bytes: snapshot.size_bytes(),
+        size_bytes: frozen_view.size_bytes(),
     };
     let revoked = copy.context.security.revoked(connection.peer());
     let record = copy.record_cache.record();
@@ -354,7 +355,7 @@ async fn lend(
             );
             timeout(REPLY_TIMEOUT, frames.write(&runs, &[])).await??;
         }
-        let device = PacedReads::new(SnapshotWithMarks(snapshot), pacer);
+        let device = PacedReads::new(FrozenWithMarks(frozen_view), pacer);
         let served = tidewater_nbd::transmit(connection, &device, revoked);
         tokio::select! {
             result = stopped.run_until_cancelled(served) => result.unwrap_or(Ok(())),

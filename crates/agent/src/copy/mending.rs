@@ -12,13 +12,13 @@ use futures_util::stream::FuturesUnordered;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_ownership::{CopyLocation, Epoch};
 use tidewater_volume::{
-    BLOCK_BYTES, BlockRange, BlockSet, Checksums, SnapshotReader, Volume, block_count, unblock,
+    BLOCK_BYTES, BlockRange, BlockSet, Checksums, FrozenView, Volume, block_count, unblock,
 };
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
 use super::point_reader::ReadError;
-use crate::export::snapshot::SnapshotDevice;
+use crate::export::frozen_view::FrozenDevice;
 use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
 
 /// The pause between two tries at the same blocks doubles within these bounds. The constants here are judgements.
@@ -134,7 +134,7 @@ async fn fetch_from(
             return Err(ReadError::UnexpectedResponse);
         };
         let is_newest_point = found.len() > wanted.len();
-        // The standby may have writes that are still staged here, and a snapshot must not see those early.
+        // The standby may have writes that are still staged here, and a frozen view must not see those early.
         let may_replace = is_current
             && is_newest_point
             && !copy.volume.differences().get().contains(&other.copy)
@@ -178,32 +178,32 @@ async fn catches_up(copy: &LocalCopy, other: &CopyLocation) -> bool {
 /// follows if they are from a standby's newest recovery point. It blocks.
 pub(crate) fn lend_blocks(volume: &Volume, blocks: &[u64]) -> Vec<Vec<u8>> {
     // A standby's image may lack its newest recovery point.
-    let snapshot =
+    let frozen_view =
         match volume.epochs().won == Epoch::UNINITIALIZED && volume.replica().point().is_some() {
-            true => volume.replica().open_snapshot(u64::MAX).ok().flatten(),
+            true => volume.replica().open_frozen_view(u64::MAX).ok().flatten(),
             false => None,
         };
-    let size_bytes = (snapshot.as_ref()).map_or(volume.size_bytes(), |it| it.size_bytes());
+    let size_bytes = (frozen_view.as_ref()).map_or(volume.size_bytes(), |it| it.size_bytes());
     let read = |&block: &u64| {
         (block < block_count(size_bytes) && volume.given_back_file().is_none()).then_some(())?;
         let bytes = BlockRange::single(block).to_bytes(size_bytes);
-        match &snapshot {
-            Some(snapshot) => snapshot.read_with_marks(bytes).ok(),
+        match &frozen_view {
+            Some(frozen_view) => frozen_view.read_with_marks(bytes).ok(),
             None => volume.image().read(bytes).ok(),
         }
     };
     let found = (blocks.iter().take(LENT_BLOCKS_MAX)).map(|it| read(it).unwrap_or_default());
-    Vec::from_iter(found.chain(snapshot.is_some().then(Vec::new)))
+    Vec::from_iter(found.chain(frozen_view.is_some().then(Vec::new)))
 }
 
 impl LocalCopy {
-    /// Carries out `request` on one of this copy's snapshots. A read waits for a repair, as a guest's does.
+    /// Carries out `request` on one of this copy's frozen views. A read waits for a repair, as a guest's does.
     pub(crate) async fn execute_on(
         &self,
-        snapshot: &Arc<SnapshotReader>,
+        frozen_view: &Arc<FrozenView>,
         request: Request,
     ) -> Result<Reply, Error> {
-        let device = SnapshotDevice(Arc::clone(snapshot));
+        let device = FrozenDevice(Arc::clone(frozen_view));
         let reply = device.execute(request.clone()).await;
         if let (Err(Error::Io(_)), &Request::Read { offset, length }) = (&reply, &request)
             && let Some(sums) = self.volume.image().checksums()

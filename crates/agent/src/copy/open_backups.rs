@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_ownership::{BackupId, BackupName};
-use tidewater_volume::{ChangedBlocks, SnapshotReader};
+use tidewater_volume::{ChangedBlocks, FrozenView};
 
 /// One instant of a disk, which this host exports.
 #[derive(Debug)]
 pub(crate) struct OpenBackup {
-    pub snapshot: Arc<SnapshotReader>,
+    pub frozen_view: Arc<FrozenView>,
     /// The name of an earlier backup, and the blocks that may have been written since.
     pub changes: Option<(BackupName, ChangedBlocks)>,
 }

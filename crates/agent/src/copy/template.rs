@@ -11,7 +11,7 @@ use tidewater_device::{BlockDevice, Reply, Request};
 use tidewater_mirror::Class;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_transport::Connection;
-use tidewater_volume::{SnapshotReader, unblock};
+use tidewater_volume::{FrozenView, unblock};
 use tokio::time::sleep;
 
 use super::handle::LocalCopy;
@@ -41,7 +41,7 @@ pub(crate) enum FreezeError {
 pub(crate) struct FrozenTemplate {
     copy: Arc<LocalCopy>,
     _lent: Arc<()>,
-    pub snapshot: Arc<SnapshotReader>,
+    pub frozen_view: Arc<FrozenView>,
 }
 
 impl FrozenTemplate {
@@ -49,11 +49,11 @@ impl FrozenTemplate {
     pub(crate) async fn take(copy: Arc<LocalCopy>) -> Result<Self, FreezeError> {
         // The saved blocks are bounded by the disk's size, and by the free space.
         let open = move || {
-            let snapshot = copy.volume.open_snapshot_if_serving(u64::MAX)?;
-            io::Result::Ok(snapshot.map(|snapshot| Self {
+            let frozen_view = copy.volume.open_view_if_serving(u64::MAX)?;
+            io::Result::Ok(frozen_view.map(|frozen_view| Self {
                 _lent: Arc::clone(&copy.lent),
                 copy,
-                snapshot,
+                frozen_view,
             }))
         };
         let frozen = unblock(open).await?.ok_or(FreezeError::NotServing)?;
@@ -65,7 +65,7 @@ impl FrozenTemplate {
 
 impl BlockDevice for FrozenTemplate {
     fn size_bytes(&self) -> u64 {
-        self.snapshot.size_bytes()
+        self.frozen_view.size_bytes()
     }
 
     fn is_read_only(&self) -> bool {
@@ -73,18 +73,18 @@ impl BlockDevice for FrozenTemplate {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, tidewater_device::Error> {
-        self.copy.execute_on(&self.snapshot, request).await
+        self.copy.execute_on(&self.frozen_view, request).await
     }
 }
 
 impl Drop for FrozenTemplate {
     fn drop(&mut self) {
-        let (volume, snapshot) = (Arc::clone(&self.copy.volume), Arc::clone(&self.snapshot));
+        let (volume, frozen_view) = (Arc::clone(&self.copy.volume), Arc::clone(&self.frozen_view));
         self.copy
             .context
             .runtime
             .spawn(tidewater_volume::unblock(move || {
-                snapshot.disconnect("the copy of the template has ended");
+                frozen_view.disconnect("the copy of the template has ended");
                 if let Err(error) = volume.stop_tracking_if_unused() {
                     tracing::debug!(%error, "cannot stop tracking a template's writes");
                 }

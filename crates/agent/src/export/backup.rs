@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 
-use super::snapshot::SnapshotDevice;
+use super::frozen_view::FrozenDevice;
 use crate::copy::{LocalCopy, OpenBackup};
 
 /// A device that shows a backup's instant, and the blocks that have changed since an earlier backup. Once
@@ -15,7 +15,7 @@ pub(super) struct BackupDevice(pub Arc<OpenBackup>, pub Weak<LocalCopy>);
 
 impl BackupDevice {
     fn check(&self) -> Result<(), Error> {
-        self.0.snapshot.failure().map_or(Ok(()), |why| {
+        self.0.frozen_view.failure().map_or(Ok(()), |why| {
             Err(Error::Io(format!("the backup has been given up: {why}")))
         })
     }
@@ -23,7 +23,7 @@ impl BackupDevice {
 
 impl BlockDevice for BackupDevice {
     fn size_bytes(&self) -> u64 {
-        self.0.snapshot.size_bytes()
+        self.0.frozen_view.size_bytes()
     }
 
     fn is_read_only(&self) -> bool {
@@ -31,10 +31,10 @@ impl BlockDevice for BackupDevice {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        let snapshot = &self.0.snapshot;
+        let frozen_view = &self.0.frozen_view;
         let reply = match self.1.upgrade() {
-            Some(copy) => copy.execute_on(snapshot, request).await,
-            None => SnapshotDevice(Arc::clone(snapshot)).execute(request).await,
+            Some(copy) => copy.execute_on(frozen_view, request).await,
+            None => FrozenDevice(Arc::clone(frozen_view)).execute(request).await,
         };
         // A reader of a standby is disconnected in silence. A backup program should log the reason.
         self.check().and(reply)

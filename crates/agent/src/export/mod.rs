@@ -2,12 +2,13 @@
 //!
 //! An export is one of four block devices. [`OwnCopy`] is this host's copy, and stops working when
 //! the disk moves. [`owner_proxy::OwnerProxy`] passes each request to the current owner, on
-//! whichever host that is. [`snapshot::SnapshotDevice`] is a read-only recovery point of a standby,
+//! whichever host that is. [`frozen_view::FrozenDevice`] is a read-only recovery point of a standby,
 //! and [`backup::BackupDevice`] is the instant of an open backup.
 
 mod backup;
 mod connections;
 mod found_sockets;
+pub(crate) mod frozen_view;
 mod hypervisor;
 mod names;
 mod nbd;
@@ -17,7 +18,6 @@ pub(crate) mod owner_proxy;
 pub(crate) mod remote_clients;
 mod runs;
 mod silence;
-pub(crate) mod snapshot;
 mod sockets;
 mod unix;
 

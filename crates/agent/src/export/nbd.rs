@@ -25,7 +25,7 @@ use super::remote_clients::Listed;
 use super::runs::{Presence, Runs, Turned, identify};
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
 use crate::copy::BackupError;
-use crate::export::snapshot::SnapshotDevice;
+use crate::export::frozen_view::FrozenDevice;
 use crate::host::cuts::await_standby_group;
 use crate::host::disk::Disk;
 use crate::host::{GuestConnection, Host};
@@ -67,7 +67,7 @@ impl Export {
 #[derive(Debug)]
 enum Kind {
     Own(OwnCopy),
-    Snapshot(SnapshotDevice),
+    Frozen(FrozenDevice),
     Backup(BackupDevice),
     Follow(Follower),
 }
@@ -122,13 +122,13 @@ impl tidewater_nbd::Exports for Exports {
         };
         let requester = match &kind {
             Kind::Follow(proxy) => proxy.requester(),
-            Kind::Own(_) | Kind::Snapshot(_) | Kind::Backup(_) => Requester::Plain,
+            Kind::Own(_) | Kind::Frozen(_) | Kind::Backup(_) => Requester::Plain,
         };
         let disk = match &kind {
             Kind::Follow(proxy) => proxy.record().id,
             Kind::Own(own) => own.disk(),
             // These are never written, so their order does not matter.
-            Kind::Snapshot(_) | Kind::Backup(_) => DiskId::nil(),
+            Kind::Frozen(_) | Kind::Backup(_) => DiskId::nil(),
         };
         let export = Export {
             kind,
@@ -341,7 +341,7 @@ impl Exports {
     }
 
     /// Opens this host's own copy, and returns it with its group of threads. A standby is opened as a
-    /// read-only snapshot.
+    /// read-only frozen view.
     async fn open_own(&self, name: &DiskName, peer: &Peer) -> Result<(Kind, u64), Refusal> {
         let host = self.0.context.name();
         let absent = || {
@@ -393,9 +393,9 @@ impl Exports {
         }
         await_standby_group(&self.0, &record).await;
         match copy.open_point(READERS_BYTES_MAX).await {
-            Ok(Some(snapshot)) => {
-                self.0.context.readers.admit(record.id, &snapshot);
-                Ok((Kind::Snapshot(SnapshotDevice(snapshot)), group))
+            Ok(Some(frozen_view)) => {
+                self.0.context.readers.admit(record.id, &frozen_view);
+                Ok((Kind::Frozen(FrozenDevice(frozen_view)), group))
             }
             Ok(None) if record.needs_common_point() => Err(Refusal::Unavailable(format!(
                 "the standby of {name} has no point in common with its VM's other standbys yet"
@@ -415,7 +415,7 @@ macro_rules! on_any {
     ($export:expr, $device:ident => $call:expr) => {
         match &$export.kind {
             Kind::Own($device) => $call,
-            Kind::Snapshot($device) => $call,
+            Kind::Frozen($device) => $call,
             Kind::Backup($device) => $call,
             Kind::Follow($device) => $call,
         }

@@ -10,7 +10,7 @@ use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
 use tidewater_volume::storage::{LocalDirectory, OVERWRITTEN_FILES};
 use tidewater_volume::{
-    BlockSet, Identity, LostMarks, NewImage, Salvage, SnapshotReader, Succession, Volume, WriteOp,
+    BlockSet, FrozenView, Identity, LostMarks, NewImage, Salvage, Succession, Volume, WriteOp,
     crash, pieces,
 };
 
@@ -85,7 +85,7 @@ pub(crate) enum StoreError {
     #[error(transparent)]
     Drive(#[from] DriveError),
     #[error(transparent)]
-    Snapshot(#[from] tidewater_device::Error),
+    Frozen(#[from] tidewater_device::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -368,7 +368,7 @@ impl CopyStore {
         record: &DiskRecord,
         copy: CopyId,
         source: &Volume,
-        held: Option<Arc<SnapshotReader>>,
+        held: Option<Arc<FrozenView>>,
         context: &Context,
     ) -> Result<Volume, StoreError> {
         let expect_ours = || match source.given_back_file() {
@@ -376,27 +376,27 @@ impl CopyStore {
             None => Ok(()),
         };
         expect_ours()?;
-        let snapshot = if held.is_none() && source.epochs().won == Epoch::UNINITIALIZED {
-            source.replica().open_snapshot(u64::MAX)?
+        let frozen_view = if held.is_none() && source.epochs().won == Epoch::UNINITIALIZED {
+            source.replica().open_frozen_view(u64::MAX)?
         } else {
             held
         };
         // The image of a copy without a point is read as it is, so nothing may be writing to it.
-        if snapshot.is_none() && !source.gate().is_refusing() {
+        if frozen_view.is_none() && !source.gate().is_refusing() {
             return Err(StoreError::NoRecoveryPoint);
         }
         source.apply_staged()?;
         let (image, filled) = self.begin_filling(copy, record.size_bytes)?;
-        let size_bytes = (snapshot.as_ref()).map_or(source.size_bytes(), |it| it.size_bytes());
+        let size_bytes = (frozen_view.as_ref()).map_or(source.size_bytes(), |it| it.size_bytes());
         if size_bytes > record.size_bytes {
             return Err(StoreError::SourceHasGrown);
         }
         let (mut offset, mut lost) = (0, BlockSet::default());
         let (marks, own_marks) = (source.unreadable().marks(), LostMarks(record.id));
-        let mut salvage = Salvage::new(source, snapshot.as_deref());
+        let mut salvage = Salvage::new(source, frozen_view.as_deref());
         while offset < size_bytes {
-            let extents = match &snapshot {
-                Some(snapshot) => snapshot.extents(offset..size_bytes)?,
+            let extents = match &frozen_view {
+                Some(frozen_view) => frozen_view.extents(offset..size_bytes)?,
                 None => source.extents(offset..size_bytes)?,
             };
             for extent in extents {

@@ -89,7 +89,7 @@ async fn revert_former_owner_with_the_registry(
 ) -> (CopyId, CopyId) {
     cluster.create("db", "ash").await;
     let former = cluster.record("db").await.owner.copy;
-    let (backup, snapshot) = (cluster.backup().await, cluster.agents["ash"].copies());
+    let (backup, saved_state) = (cluster.backup().await, cluster.agents["ash"].copies());
     cluster.hand_over("db", "birch").await;
     let latest = cluster.record("db").await.owner.copy;
 
@@ -101,7 +101,7 @@ async fn revert_former_owner_with_the_registry(
         let spoil = |copy: &mut agent::CopyReport| copy.proof = Some(proof);
         cluster.agents["birch"].edit(latest, spoil).await;
     }
-    cluster.agent("ash").revert(snapshot).await;
+    cluster.agent("ash").revert(saved_state).await;
     cluster.restore(Some(&backup)).await;
     (former, latest)
 }

@@ -47,7 +47,7 @@ async fn cut_power(cluster: &mut Cluster) {
 
 async fn a_deleted_disk_that_comes_back_waits_for_an_operator_once(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let (backup, snapshot) = (cluster.backup().await, cluster.agents["ash"].copies());
+    let (backup, saved_state) = (cluster.backup().await, cluster.agents["ash"].copies());
     cluster.protect("db", Some("birch"), false).await;
     cluster.client.delete_disk(&name("db")).await.unwrap();
     until(async || {
@@ -61,7 +61,7 @@ async fn a_deleted_disk_that_comes_back_waits_for_an_operator_once(mut cluster: 
     .await;
 
     cluster.kill_controllers().await;
-    cluster.agent("ash").revert(snapshot).await;
+    cluster.agent("ash").revert(saved_state).await;
     cluster.agents["ash"].state.lock().deletions.clear();
     cluster.restore(Some(&backup)).await;
     let waiting = outcome(&cluster).await.expect("the disk waits");

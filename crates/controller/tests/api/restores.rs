@@ -673,13 +673,13 @@ async fn a_registry_or_a_backup_of_the_old_format_is_refused_and_left_alone(mut 
 
 async fn a_name_stays_with_the_newer_disk_when_a_deleted_one_comes_back(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let (backup, snapshot) = (cluster.backup().await, cluster.agents["ash"].copies());
+    let (backup, saved_state) = (cluster.backup().await, cluster.agents["ash"].copies());
     cluster.client.delete_disk(&name("db")).await.unwrap();
     until(async || cluster.agents["ash"].copies().is_empty().then_some(())).await;
     let newer = cluster.create("db", "birch").await;
 
     cluster.kill_controllers().await;
-    cluster.agent("ash").revert(snapshot).await;
+    cluster.agent("ash").revert(saved_state).await;
     cluster.restore(Some(&backup)).await;
     let served = cluster.disk_until("db", |disk| disk.serving).await;
     assert_eq!(served.id, newer.id);

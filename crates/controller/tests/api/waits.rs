@@ -523,7 +523,7 @@ async fn a_forgotten_owner_takes_the_disk_in_one_generation_and_ends_the_session
     mut cluster: Cluster,
 ) {
     cluster.create("db", "ash").await;
-    let (backup, snapshot) = (cluster.backup().await, cluster.agents["ash"].copies());
+    let (backup, saved_state) = (cluster.backup().await, cluster.agents["ash"].copies());
     cluster.hand_over("db", "birch").await;
     let record = cluster.record("db").await;
     let birch = &cluster.agents["birch"];
@@ -533,7 +533,7 @@ async fn a_forgotten_owner_takes_the_disk_in_one_generation_and_ends_the_session
     cluster.kill_controllers().await;
 
     // The registry has no record of birch, and nobody remembers that host.
-    cluster.agent("ash").revert(snapshot).await;
+    cluster.agent("ash").revert(saved_state).await;
     for agent in cluster.agents.values() {
         agent.script(|report| report.arrivals.clear());
     }

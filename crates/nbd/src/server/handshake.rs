@@ -324,7 +324,7 @@ impl<E: Exports> Haggling<'_, E> {
 fn size_and_flags(agreement: &Agreement<impl BlockDevice>) -> Vec<u8> {
     use export_flag::*;
     let device = &agreement.export.device;
-    // A read-only device may be a snapshot that was opened for this connection. It does not offer
+    // A read-only device may be a frozen view that was opened for this connection. It does not offer
     // `MULTI_CONN`, because a client that read over several connections would mix points in time.
     let access = if device.is_read_only() {
         READ_ONLY

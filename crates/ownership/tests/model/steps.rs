@@ -52,7 +52,7 @@ pub(crate) enum Step {
         from: Epoch,
     },
     Crash(CopyId),
-    Snapshot(CopyId),
+    SaveState(CopyId),
     RollBack,
 }
 
@@ -206,15 +206,15 @@ impl World {
             steps.extend(scenario.interruptions.iter().cloned().map(Step::Interrupt));
         }
         steps.extend(self.in_flight.iter().cloned().map(Step::Land));
-        if self.snapshot.is_some() {
+        if self.saved_state.is_some() {
             steps.push(Step::RollBack);
         }
         let may_crash = self.crashes < scenario.crashes_max;
-        let may_snapshot =
-            scenario.rollback.is_some() && self.snapshot.is_none() && self.rolled_back.is_none();
+        let may_save =
+            scenario.rollback.is_some() && self.saved_state.is_none() && self.rolled_back.is_none();
         for copy in COPIES.into_iter().filter(|&copy| self.exists(copy)) {
             steps.extend(may_crash.then_some(Step::Crash(copy)));
-            steps.extend(may_snapshot.then_some(Step::Snapshot(copy)));
+            steps.extend(may_save.then_some(Step::SaveState(copy)));
             steps.extend(self.can_acknowledge(copy).then_some(Step::Write(copy)));
             self.receiving(scenario, copy, steps);
             self.ending_operations(scenario, copy, steps);

@@ -29,7 +29,7 @@ pub(crate) struct World {
     /// crashed or given up. They may arrive in any order, so the list is kept sorted, and its order
     /// does not make a new state.
     pub(crate) in_flight: Shared<Vec<Change>>,
-    pub(crate) snapshot: Option<(CopyId, Directory)>,
+    pub(crate) saved_state: Option<(CopyId, Directory)>,
     pub(crate) rolled_back: Option<CopyId>,
 
     pub(crate) orders_given: usize,
@@ -65,7 +65,7 @@ impl World {
             registry: Registry::new(uninitialized_disk()),
             agents: COPIES.map(|copy| Shared::new(Agent::start(copy, directory(copy)))),
             in_flight: Shared::new(Vec::new()),
-            snapshot: None,
+            saved_state: None,
             rolled_back: None,
             orders_given: 0,
             interruptions: 0,
@@ -142,7 +142,7 @@ impl World {
                 self.crashes += 1;
                 self.restart(copy, self[copy].directory);
             }
-            Step::Snapshot(copy) => self.snapshot = Some((copy, self[copy].directory)),
+            Step::SaveState(copy) => self.saved_state = Some((copy, self[copy].directory)),
             Step::RollBack => self.roll_back(scenario),
         }
     }
@@ -340,8 +340,8 @@ impl World {
                 was_current && (other == copy || standbys.contains(&Some(other))),
             );
         }
-        if let Some((_, snapshot)) = &mut self.snapshot {
-            snapshot.is_current = false;
+        if let Some((_, saved_state)) = &mut self.saved_state {
+            saved_state.is_current = false;
         }
     }
 
@@ -392,7 +392,7 @@ impl World {
     /// An agent that starts accepts no stream until it has read the record afresh. Only a rollback
     /// depends on that, so the search does not impose it after a plain crash.
     fn roll_back(&mut self, scenario: &Scenario) {
-        let (copy, directory) = self.snapshot.take().expect("a snapshot was taken");
+        let (copy, directory) = self.saved_state.take().expect("a state was saved");
         self.rolled_back = Some(copy);
         self.restart(copy, directory);
         if directory.epochs.won > Epoch::UNINITIALIZED || self.registry.record().owner.copy == copy

@@ -25,7 +25,7 @@ fn assert_old_owner_waits(story: Scenario, prelude: &[Step]) {
         ..story.with_rash_operator()
     };
     let forgotten_start = [
-        Step::TakeSnapshot,
+        Step::SaveState,
         Step::Restart(ASH),
         Step::Restart(BIRCH),
         Step::StartCold,

@@ -193,8 +193,8 @@ pub(crate) fn wander(scenario: &Scenario, length: usize, random: &mut Random) ->
         steps.retain(|(step, kind)| match (step, kind) {
             (Step::ReceiveRecord(host), _) if *host == slow_host => random.one_in(slow_odds),
             (Step::Swap { copy, .. }, Kind::Due) if is_slow(*copy) => random.one_in(slow_odds),
-            (Step::TakeSnapshot, _) if is_swapping => random.one_in(3),
-            (Step::TakeSnapshot, _) => random.one_in(rollback_odds / 2),
+            (Step::SaveState, _) if is_swapping => random.one_in(3),
+            (Step::SaveState, _) => random.one_in(rollback_odds / 2),
             (Step::OpenUnreadable(_), _) => random.one_in(6),
             (Step::RollBack, _) => random.one_in(rollback_odds),
             (Step::Give(Order::Promote | Order::ReplaceStandby), _) => random.one_in(3),

@@ -33,7 +33,7 @@ pub(crate) enum Step {
     OpenUnreadable(HostId),
     StartCold,
     CutAllPower,
-    TakeSnapshot,
+    SaveState,
     RollBack,
 }
 
@@ -84,7 +84,7 @@ impl World {
         if scenario.machine.is_some() && self.rollback != Rollback::Done {
             steps.push((Step::RollBack, Kind::Optional));
             if self.rollback == Rollback::Possible {
-                steps.push((Step::TakeSnapshot, Kind::Optional));
+                steps.push((Step::SaveState, Kind::Optional));
             }
         }
         steps
@@ -220,7 +220,7 @@ impl World {
                 }
                 self.start_cold(scenario);
             }
-            Step::TakeSnapshot => self.take_snapshot(scenario.machine?, scenario),
+            Step::SaveState => self.save_state(scenario.machine?, scenario),
             Step::RollBack => self.roll_back(scenario.machine?, scenario),
         }
         Some(())

@@ -57,7 +57,7 @@ pub(crate) enum Rollback {
     /// The machine may be emptied, or have its snapshot taken.
     Possible,
     /// The machine may go back to this.
-    Snapshot(Option<Shared<Host>>, Option<Shared<DiskRecord>>),
+    SavedState(Option<Shared<Host>>, Option<Shared<DiskRecord>>),
     Done,
 }
 
@@ -264,20 +264,20 @@ impl World {
         }
     }
 
-    pub(crate) fn take_snapshot(&mut self, machine: Machine, scenario: &Scenario) {
+    pub(crate) fn save_state(&mut self, machine: Machine, scenario: &Scenario) {
         let host = machine.host().map(|host| {
             let mut stored = self.hosts[host].clone();
             stored.reboot(0, scenario.flaw);
             stored
         });
         let record = self.record.clone().filter(|_| machine.has_registry());
-        self.rollback = Rollback::Snapshot(host, record);
+        self.rollback = Rollback::SavedState(host, record);
     }
 
     /// Puts the machine back to its snapshot, or empties it if it has none.
     pub(crate) fn roll_back(&mut self, machine: Machine, scenario: &Scenario) {
         let (host, record) = match std::mem::replace(&mut self.rollback, Rollback::Done) {
-            Rollback::Snapshot(host, record) => (host, record),
+            Rollback::SavedState(host, record) => (host, record),
             Rollback::Possible | Rollback::Done => (None, None),
         };
         let before = self.record.clone().expect("nothing has been lost yet");

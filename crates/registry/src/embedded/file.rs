@@ -154,10 +154,10 @@ impl StoreFile {
     }
 
     pub(super) fn list(&self, prefix: &str) -> Result<Listing, redb::Error> {
-        let snapshot = self.database.begin_read()?;
-        let revision = Revision(number(&snapshot.open_table(META)?, REVISION)?);
+        let reading = self.database.begin_read()?;
+        let revision = Revision(number(&reading.open_table(META)?, REVISION)?);
         let mut entries = Vec::new();
-        for row in snapshot.open_table(ENTRIES)?.range(prefix..)? {
+        for row in reading.open_table(ENTRIES)?.range(prefix..)? {
             let (key, record) = row?;
             if !key.value().starts_with(prefix) {
                 break;

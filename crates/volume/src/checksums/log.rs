@@ -59,10 +59,10 @@ pub(super) struct LogEnd {
 pub(super) enum Log {
     /// There is durably none.
     Absent,
-    /// It is whole. Its first `snapshot_bytes` were written at once.
+    /// It is whole. Its first `summary_bytes` were written at once.
     Open {
         writer: Writer,
-        snapshot_bytes: u64,
+        summary_bytes: u64,
         end: LogEnd,
     },
     /// There may be one that lacks entries.
@@ -84,7 +84,7 @@ impl Log {
         let (mut reader, salt) = reader_of(file)?;
         let mut end = LogEnd { salt, entries: 0 };
         let (mut sums, mut opened) = (Sums::default(), Runs::new());
-        let (mut last, mut snapshot_bytes) = (None, None);
+        let (mut last, mut summary_bytes) = (None, None);
         while let Some((entry, _)) = reader.read()? {
             end.entries += 1;
             match entry {
@@ -93,11 +93,11 @@ impl Log {
                 SumsEntry::Settled(settlement) => {
                     opened.clear();
                     last = Some(settlement);
-                    snapshot_bytes.get_or_insert(reader.offset());
+                    summary_bytes.get_or_insert(reader.offset());
                 }
             }
         }
-        let Some((mut last, snapshot_bytes)) = last.zip(snapshot_bytes) else {
+        let Some((mut last, summary_bytes)) = last.zip(summary_bytes) else {
             return Ok(None);
         };
         let open = RangeSet::from_iter(last.open.iter().chain(&opened).map(|run| run.numbers()));
@@ -111,7 +111,7 @@ impl Log {
         Ok(Some((
             Self::Open {
                 writer,
-                snapshot_bytes,
+                summary_bytes,
                 end,
             },
             sums,
@@ -175,14 +175,14 @@ impl Log {
     }
 
     /// Whether [`Log::replace`] is due.
-    pub(super) fn wants_snapshot(&self, slack_bytes: u64) -> bool {
+    pub(super) fn wants_summary(&self, slack_bytes: u64) -> bool {
         match self {
             Self::Absent | Self::Broken => true,
             Self::Open {
                 writer,
-                snapshot_bytes,
+                summary_bytes,
                 ..
-            } => writer.length() > 2 * snapshot_bytes + slack_bytes,
+            } => writer.length() > 2 * summary_bytes + slack_bytes,
             Self::Closed => false,
         }
     }
@@ -215,10 +215,10 @@ impl Log {
             true => directory.remove(Path::new(RETIRED_FILE)).ok(),
             false => store_damage(directory, &damaged, false).ok(),
         };
-        let snapshot_bytes = writer.length();
+        let summary_bytes = writer.length();
         *self = Self::Open {
             writer,
-            snapshot_bytes,
+            summary_bytes,
             end,
         };
         Ok(())

@@ -241,7 +241,7 @@ impl Checksums {
         if self.is_started() {
             return false;
         }
-        // The first log is a snapshot of the state, so it has this change unless the start comes before the lock.
+        // The first log is a summary of the state, so it has this change unless the start comes before the lock.
         let (mut state, all) = (self.state.lock(), self.all_blocks());
         let skips = !self.is_started();
         if skips && !sums::covers(&state.sums.unproven, all) {

@@ -231,7 +231,7 @@ impl Checksums {
     fn compact(&self) -> io::Result<()> {
         let _settling = self.settling.lock();
         let mut log = self.log.lock();
-        if !log.wants_snapshot(self.directory.limits().log_slack_bytes) {
+        if !log.wants_summary(self.directory.limits().log_slack_bytes) {
             return Ok(());
         }
         // A settling that has failed since then has closed blocks that are not durable.
@@ -501,7 +501,7 @@ impl Checksums {
     /// Puts `data` in the place of a damaged `block`, if it is what the block should hold. Returns whether it was.
     ///
     /// The data may come from any copy at any time, because the checksum decides. The disk's contents do not
-    /// change, so no log, replica or snapshot needs to hear of this. A crash leaves the block listed as damaged.
+    /// change, so no log, replica or frozen view needs to hear of this. A crash leaves the block listed as damaged.
     pub fn repair(&self, block: u64, data: Bytes) -> io::Result<bool> {
         let _upkeep = self.interrupt_upkeep()?;
         let blocks = BlockRange::single(block);

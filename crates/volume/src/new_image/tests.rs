@@ -82,7 +82,7 @@ fn a_repair_of_the_template_leaves_no_damage_in_its_clone() {
     template
         .write_blocking(&WriteOp::Data { offset, data })
         .unwrap();
-    let snapshot = template.open_owner_snapshot(0).unwrap();
+    let frozen_view = template.open_owner_view(0).unwrap();
     let image = std::fs::File::options()
         .write(true)
         .open(folder.path().join("image"));
@@ -95,6 +95,6 @@ fn a_repair_of_the_template_leaves_no_damage_in_its_clone() {
         image: Image::new(file.clone(), 8192, None).into(),
         turns: CopyQueue::default(),
     };
-    clone.share(&snapshot, 0..8192).unwrap();
+    clone.share(&frozen_view, 0..8192).unwrap();
     assert!(*file.contents.lock() == SOUND);
 }

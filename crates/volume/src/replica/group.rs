@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::MutexGuard;
 use tidewater_ownership::{Cut, DiskId, PINS_MAX, PinTable};
 
-use super::snapshot::SnapshotReader;
+use super::frozen_view::FrozenView;
 use crate::volume::Volume;
 
 /// The standbys of all the disks that are protected as a unit. They are on one host.
@@ -23,7 +23,7 @@ pub struct CommonPoint {
     /// The instant.
     pub cut: Cut,
     /// A reader for each disk that was asked for, unless it joined the VM after that instant.
-    pub readers: BTreeMap<DiskId, Arc<SnapshotReader>>,
+    pub readers: BTreeMap<DiskId, Arc<FrozenView>>,
 }
 
 impl FromIterator<Arc<Volume>> for StandbyGroup {
@@ -75,7 +75,7 @@ impl StandbyGroup {
         &self,
         disk: DiskId,
         pinned_bytes_max: u64,
-    ) -> io::Result<Option<Arc<SnapshotReader>>> {
+    ) -> io::Result<Option<Arc<FrozenView>>> {
         let is_busy = (self.0.values()).any(|volume| volume.replica().group_lock.is_locked());
         if is_busy && let Some(replica) = self.0.get(&disk).map(|volume| volume.replica()) {
             // Each try can lose its cut to the next. The pins alone may show one that never becomes common.

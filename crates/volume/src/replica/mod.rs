@@ -16,22 +16,22 @@
 //! [`pins`]. A [`StandbyGroup`] moves that instant on, and opens it for readers.
 
 mod change_log;
+mod frozen_view;
 mod group;
 mod log;
 mod patience;
 mod pins;
 mod reader_budget;
-mod snapshot;
 mod spill;
 mod standby;
 mod tail;
 
 pub use change_log::StandbyChanges;
+pub(crate) use frozen_view::CopyOnWriteImage;
+pub use frozen_view::FrozenView;
 pub use group::{CommonPoint, StandbyGroup};
 pub use pins::pin_files;
 pub(crate) use pins::remove_pins;
 pub use reader_budget::{READERS_BYTES_MAX, ReaderBudget};
-pub(crate) use snapshot::CopyOnWriteImage;
-pub use snapshot::SnapshotReader;
 pub use standby::{EarlyWrites, Replica, is_unreadable};
 pub use tail::Tail;

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tidewater_ownership::DiskId;
 
-use super::SnapshotReader;
+use super::FrozenView;
 
 /// The memory of all of a host's readers. One reader of a disk of 2 TiB needs 64 MiB for its bitmap at
 /// most. The allocator may hold on to half as much again.
@@ -24,10 +24,10 @@ pub const READERS_BYTES_MAX: u64 = 4 << 30;
 #[derive(Debug)]
 pub struct ReaderBudget {
     memory_bytes_max: u64,
-    readers: Mutex<BTreeMap<DiskId, Vec<Weak<SnapshotReader>>>>,
+    readers: Mutex<BTreeMap<DiskId, Vec<Weak<FrozenView>>>>,
 }
 
-type Readers = Vec<Arc<SnapshotReader>>;
+type Readers = Vec<Arc<FrozenView>>;
 
 impl Default for ReaderBudget {
     fn default() -> Self {
@@ -45,7 +45,7 @@ impl ReaderBudget {
     }
 
     /// Counts `reader`, which is one of `disk`, for as long as it is connected.
-    pub fn admit(self: &Arc<Self>, disk: DiskId, reader: &Arc<SnapshotReader>) {
+    pub fn admit(self: &Arc<Self>, disk: DiskId, reader: &Arc<FrozenView>) {
         // This forgets the readers that have gone.
         self.connected();
         (self.readers.lock().entry(disk).or_default()).push(Arc::downgrade(reader));
@@ -59,12 +59,12 @@ impl ReaderBudget {
         let size_bytes = own.iter().map(|reader| reader.size_bytes()).max();
         let copies_bytes = COPIES_MAX.saturating_mul(size_bytes.unwrap_or(0));
         let bytes_max = copies_bytes.clamp(DISK_BYTES_MIN, READERS_BYTES_MAX);
-        while total(own, SnapshotReader::pinned_bytes) > bytes_max {
-            take_largest(own, SnapshotReader::pinned_bytes)
+        while total(own, FrozenView::pinned_bytes) > bytes_max {
+            take_largest(own, FrozenView::pinned_bytes)
                 .disconnect("the readers of its disk keep too much old data together");
         }
 
-        let memory = |readers: &Readers| total(readers, SnapshotReader::memory_bytes);
+        let memory = |readers: &Readers| total(readers, FrozenView::memory_bytes);
         while connected.values().map(memory).sum::<u64>() > self.memory_bytes_max {
             // The disk whose readers use most pays, so that many small readers cannot oust another's.
             let largest = connected.iter_mut().max_by_key(|(_, it)| memory(it));
@@ -72,7 +72,7 @@ impl ReaderBudget {
             if readers.is_empty() {
                 return;
             }
-            let reader = take_largest(readers, SnapshotReader::memory_bytes);
+            let reader = take_largest(readers, FrozenView::memory_bytes);
             let why = "the readers on its host use too much memory together";
             match *largest == disk {
                 true => reader.disconnect(why),
@@ -83,7 +83,7 @@ impl ReaderBudget {
 
     fn connected(&self) -> BTreeMap<DiskId, Readers> {
         let mut readers = self.readers.lock();
-        let upgrade = |(disk, readers): (&DiskId, &mut Vec<Weak<SnapshotReader>>)| {
+        let upgrade = |(disk, readers): (&DiskId, &mut Vec<Weak<FrozenView>>)| {
             readers.retain(|reader| reader.strong_count() > 0);
             (
                 *disk,
@@ -98,11 +98,11 @@ impl ReaderBudget {
     }
 }
 
-fn total(readers: &Readers, bytes: fn(&SnapshotReader) -> u64) -> u64 {
+fn total(readers: &Readers, bytes: fn(&FrozenView) -> u64) -> u64 {
     readers.iter().map(|reader| bytes(reader)).sum()
 }
 
-fn take_largest(readers: &mut Readers, bytes: fn(&SnapshotReader) -> u64) -> Arc<SnapshotReader> {
+fn take_largest(readers: &mut Readers, bytes: fn(&FrozenView) -> u64) -> Arc<FrozenView> {
     let largest = (0..readers.len()).max_by_key(|index| bytes(&readers[*index]));
     readers.swap_remove(largest.expect("some reader holds something"))
 }

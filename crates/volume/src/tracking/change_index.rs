@@ -3,14 +3,14 @@
 //! No guest waits for it. The log knows the blocks of the latest batches, and they are listed here, by batch,
 //! before their records are overwritten. Nothing in it depends on the copy being the owner.
 //!
-//! The index starts with a *snapshot* of the backlogs, which is at most a bitmap for each peer. The *tail*
+//! The index starts with a *summary* of the backlogs, which is at most a bitmap for each peer. The *tail*
 //! that follows has the changes since then. When the tail has grown long, a *successor* is written
 //! beside the index, and then takes its place. That is a *compaction*.
 //!
-//! A successor's snapshot is written while batches and checkpoints go on, so its parts are of different
+//! A successor's summary is written while batches and checkpoints go on, so its parts are of different
 //! ages. Its tail makes up for that, because it has every entry since the compaction began. An entry
 //! either marks blocks or says exactly which of some blocks are marked, so it does no harm to replay
-//! one that the snapshot already reflects.
+//! one that the summary already reflects.
 
 use std::io;
 use std::path::PathBuf;
@@ -30,10 +30,10 @@ use crate::storage::{Directory, File, Writer, reuse_or_create, set_log_aside_if_
 use crate::units::{BlockRange, ByteRange, PackedBlocks, Runs};
 use crate::write_op::WriteOp;
 
-/// The tail may grow to this fraction of the snapshot, if that is more than
+/// The tail may grow to this fraction of the summary, if that is more than
 /// [`crate::storage::Limits::log_slack_bytes`]. Replaying such a tail takes about as long as reading the
-/// snapshot does.
-const SNAPSHOT_BYTES_PER_TAIL_BYTE: u64 = 16;
+/// summary does.
+const SUMMARY_BYTES_PER_TAIL_BYTE: u64 = 16;
 
 /// One record of the change index. The order of the variants is part of the stored format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub(crate) enum Entry {
         resume_state: ResumeState,
         unreplicated: PackedBlocks,
     },
-    /// Adds blocks to a peer's backlog. The snapshot at the start of an index consists of these.
+    /// Adds blocks to a peer's backlog. The summary at the start of an index consists of these.
     Unreplicated { peer: CopyId, blocks: PackedBlocks },
     /// A peer has made a checkpoint durable. A large one takes several entries.
     CheckpointCompleted(CheckpointDelta),
@@ -128,7 +128,7 @@ pub(crate) struct ChangeIndex {
     /// `None` after an error, because nothing may be appended to what a failed sync leaves behind.
     current: Option<Writer>,
     /// Where the current index's tail starts.
-    snapshot_bytes: u64,
+    summary_bytes: u64,
     successor: Option<Arc<Successor>>,
     pub(super) sampler: Sampler,
 }
@@ -160,7 +160,7 @@ struct Draft {
     head: Vec<Entry>,
     /// The peers whose backlogs are still to be copied, each with the blocks that are left.
     left: Vec<(Arc<PeerTracker>, BlockRange)>,
-    snapshot_bytes: u64,
+    summary_bytes: u64,
 }
 
 /// An index that recovery has read to its end.
@@ -168,7 +168,7 @@ struct Draft {
 pub(crate) struct RecoveredIndex {
     pub writer: Writer,
     /// Where the index's tail starts.
-    pub snapshot_bytes: u64,
+    pub summary_bytes: u64,
 }
 
 /// An index that has been replaced. Dropping it frees its file, which can take milliseconds.
@@ -193,16 +193,16 @@ impl ChangeIndex {
             staging_salt,
             sequence,
             current: None,
-            snapshot_bytes: 0,
+            summary_bytes: 0,
             successor: None,
             sampler: Sampler::default(),
         }
     }
 
-    /// Goes on with a recovered index, so that guests need not wait for a new snapshot. The image must be
+    /// Goes on with a recovered index, so that guests need not wait for a new summary. The image must be
     /// durable.
     pub(crate) fn reopen(&mut self, recovered: RecoveredIndex) -> io::Result<()> {
-        self.snapshot_bytes = recovered.snapshot_bytes;
+        self.summary_bytes = recovered.summary_bytes;
         self.current = Some(recovered.writer);
         self.record(&[Entry::Reopened {
             staging_salt: self.staging_salt,
@@ -268,13 +268,13 @@ impl ChangeIndex {
             true => limits.log_slack_bytes.min(self.share_bytes()),
             false => limits.log_slack_bytes.min(self.step_bytes() / 4),
         };
-        let tail_bytes_max = slack_bytes.max(self.snapshot_bytes / SNAPSHOT_BYTES_PER_TAIL_BYTE);
+        let tail_bytes_max = slack_bytes.max(self.summary_bytes / SUMMARY_BYTES_PER_TAIL_BYTE);
         self.current.as_ref().is_some_and(|writer| {
-            self.successor.is_some() || writer.length() > self.snapshot_bytes + tail_bytes_max
+            self.successor.is_some() || writer.length() > self.summary_bytes + tail_bytes_max
         })
     }
 
-    /// Returns the space that the index of a small disk may take beyond its snapshot.
+    /// Returns the space that the index of a small disk may take beyond its summary.
     fn share_bytes(&self) -> u64 {
         (self.state.get().size_bytes / 32).max(64 << 10)
     }
@@ -308,7 +308,7 @@ impl ChangeIndex {
                 sequence,
             }],
             left: Vec::new(),
-            snapshot_bytes: 0,
+            summary_bytes: 0,
         };
         draft
             .head
@@ -364,7 +364,7 @@ impl ChangeIndex {
             state.intents = Some(salt);
             change(state);
         })?;
-        self.snapshot_bytes = draft.snapshot_bytes;
+        self.summary_bytes = draft.summary_bytes;
         self.current = draft.writer;
         // On a full file system the old index stays, so that the next one can have its blocks.
         let reserve = self.directory.reserve();
@@ -384,8 +384,8 @@ impl ChangeIndex {
 }
 
 impl Successor {
-    /// Durably writes the next part of the snapshot, and after its last part the tail so far. Returns
-    /// whether any of the snapshot is left. After an error the successor must be abandoned.
+    /// Durably writes the next part of the summary, and after its last part the tail so far. Returns
+    /// whether any of the summary is left. After an error the successor must be abandoned.
     pub(crate) fn write_some(&self) -> io::Result<bool> {
         let mut slot = self.draft.lock();
         let Some(mut draft) = slot.take() else {
@@ -400,7 +400,7 @@ impl Successor {
         Ok(!slot.insert(draft).left.is_empty())
     }
 
-    /// Like [`Successor::write_some`], with about `bytes` of the snapshot.
+    /// Like [`Successor::write_some`], with about `bytes` of the summary.
     fn write(&self, draft: &mut Draft, bytes: u64) -> io::Result<()> {
         (self.write_draft(draft, bytes)).inspect_err(|error| {
             set_log_aside_if_bad(&*self.directory, &file_name(self.salt), error)
@@ -418,13 +418,13 @@ impl Successor {
             && let Some((peer_tracker, rest)) = draft.left.last_mut()
         {
             let peer = peer_tracker.peer();
-            let blocks = peer_tracker.backlog().snapshot_part(rest);
+            let blocks = peer_tracker.backlog().summary_part(rest);
             writer.append(&Entry::Unreplicated { peer, blocks }, &[])?;
             draft.left.pop_if(|(_, rest)| rest.is_empty());
         }
         if draft.left.is_empty() {
-            if draft.snapshot_bytes == 0 {
-                draft.snapshot_bytes = writer.length();
+            if draft.summary_bytes == 0 {
+                draft.summary_bytes = writer.length();
             }
             let tail = std::mem::take(&mut *self.tail.lock());
             append(writer, &tail)?;

@@ -14,7 +14,7 @@ use super::backlog::Backlog;
 use super::cut::CutInbox;
 use crate::drive_queue::CopyQueue;
 use crate::image::Image;
-use crate::replica::SnapshotReader;
+use crate::replica::FrozenView;
 use crate::storage::{Access, unblock};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, pieces};
 use crate::write_op::WriteOp;
@@ -43,8 +43,8 @@ pub struct PeerTracker {
     backlog: Mutex<Backlog>,
     /// This too is shared with the backlog.
     pub(super) cut_inbox: CutInbox,
-    /// The snapshot of the backlog's latest instant, for as long as any block may be read from it.
-    pub(super) snapshot: Mutex<Weak<SnapshotReader>>,
+    /// The frozen view of the backlog's latest instant, for as long as any block may be read from it.
+    pub(super) frozen_view: Mutex<Weak<FrozenView>>,
     /// The last extent of data that the first pass found. It only saves searching for it again.
     extent: Mutex<BlockRange>,
     /// What [`PeerTracker::map`] last returned.
@@ -58,7 +58,7 @@ pub struct CopyBatch {
     holes: Vec<BlockRange>,
     data: Vec<BlockRange>,
     /// Present if the blocks are to be sent as they were at an earlier instant.
-    snapshot: Option<Arc<SnapshotReader>>,
+    frozen_view: Option<Arc<FrozenView>>,
     /// How much data the first pass has skipped, to leave it for a later pass.
     pub deferred_bytes: u64,
     /// Whether the peer may have these blocks already, so that hashes should be sent instead.
@@ -98,7 +98,7 @@ impl PeerTracker {
             image: Arc::clone(image),
             cut_inbox: backlog.cut_inbox(),
             backlog: backlog.into(),
-            snapshot: Mutex::default(),
+            frozen_view: Mutex::default(),
             extent: Mutex::default(),
             last_map: Mutex::default(),
             changed: Notify::new(),
@@ -164,7 +164,7 @@ impl PeerTracker {
         let first_pass = !backlog.unscanned().is_empty();
         let mut copy_batch = CopyBatch {
             compare: backlog.is_comparing(),
-            snapshot: backlog.snapshot().cloned(),
+            frozen_view: backlog.frozen_view().cloned(),
             ..CopyBatch::default()
         };
         let mut blocks_left = block_count(bytes_max);
@@ -174,8 +174,8 @@ impl PeerTracker {
             if blocks_left == 0 || has_enough {
                 break;
             }
-            let next = if let Some(snapshot) = &copy_batch.snapshot {
-                self.take_owed(backlog, snapshot, blocks_left)?
+            let next = if let Some(frozen_view) = &copy_batch.frozen_view {
+                self.take_owed(backlog, frozen_view, blocks_left)?
             } else if first_pass {
                 self.take_unscanned(backlog, blocks_left)?
             } else {
@@ -252,7 +252,7 @@ impl PeerTracker {
     fn take_owed(
         &self,
         backlog: &mut Backlog,
-        snapshot: &SnapshotReader,
+        frozen_view: &FrozenView,
         blocks_max: u64,
     ) -> io::Result<Option<Next>> {
         let Some(run) = backlog.next_owed() else {
@@ -262,7 +262,8 @@ impl PeerTracker {
             // The image comes first, because a block is saved before it changes.
             let data = self.image.seek_data(run.start * BLOCK_BYTES)?;
             let end = data.map_or(run.end, |offset| run.end.min(offset / BLOCK_BYTES));
-            let saved = snapshot.first_old_data_in(&self.bytes(BlockRange::new(run.start, end)))?;
+            let saved =
+                frozen_view.first_old_data_in(&self.bytes(BlockRange::new(run.start, end)))?;
             let end = saved.map_or(end, |saved| saved.start / BLOCK_BYTES);
             if let Some(hole) = run.before(end) {
                 backlog.take_owed(hole);
@@ -281,8 +282,8 @@ impl PeerTracker {
         copy_batch: &CopyBatch,
         turns: &CopyQueue,
     ) -> io::Result<Vec<WriteOp>> {
-        if let Some(snapshot) = &copy_batch.snapshot {
-            return self.read_instant(copy_batch, snapshot, turns).await;
+        if let Some(frozen_view) = &copy_batch.frozen_view {
+            return self.read_instant(copy_batch, frozen_view, turns).await;
         }
         let mut writes = Vec::with_capacity(copy_batch.holes.len() + copy_batch.data.len());
         for &hole in &copy_batch.holes {
@@ -301,7 +302,7 @@ impl PeerTracker {
     async fn read_instant(
         &self,
         copy_batch: &CopyBatch,
-        snapshot: &Arc<SnapshotReader>,
+        frozen_view: &Arc<FrozenView>,
         turns: &CopyQueue,
     ) -> io::Result<Vec<WriteOp>> {
         for hole in &copy_batch.holes {
@@ -312,16 +313,16 @@ impl PeerTracker {
         for mut write in self.read_data(copy_batch, turns).await? {
             let bytes = write.bytes();
             if let WriteOp::Data { data, .. } = &mut write
-                && snapshot.saved_in(&bytes).next().is_some()
+                && frozen_view.saved_in(&bytes).next().is_some()
             {
-                let snapshot = Arc::clone(snapshot);
-                let saved = unblock(move || snapshot.read_with_marks(bytes)).await;
+                let frozen_view = Arc::clone(frozen_view);
+                let saved = unblock(move || frozen_view.read_with_marks(bytes)).await;
                 *data = saved.map_err(io::Error::other)?.into();
             }
             writes.push(write);
         }
-        snapshot.check().map_err(io::Error::other)?;
-        copy_batch.runs().for_each(|run| snapshot.release(run));
+        frozen_view.check().map_err(io::Error::other)?;
+        copy_batch.runs().for_each(|run| frozen_view.release(run));
         self.image.check().map(|()| writes)
     }
 

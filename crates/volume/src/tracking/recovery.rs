@@ -187,10 +187,10 @@ fn read_index(
         return Err(Corruption::ChangeIndexWithoutBeginning.into());
     };
     let mut replay = Replay::new(blocks, staging_salt, sequence);
-    let mut snapshot_bytes = 0;
+    let mut summary_bytes = 0;
     while let Some((entry, _)) = reader.read()? {
         if matches!(entry, Entry::Unreplicated { .. }) {
-            snapshot_bytes = reader.offset();
+            summary_bytes = reader.offset();
         }
         replay.step(entry);
     }
@@ -200,7 +200,7 @@ fn read_index(
         replay,
         RecoveredIndex {
             writer,
-            snapshot_bytes,
+            summary_bytes,
         },
     ))
 }

@@ -1,16 +1,16 @@
-//! An owner's part in backups: their change records, and snapshots of the owner's own image.
+//! An owner's part in backups: their change records, and frozen views of the owner's own image.
 //!
 //! A backup's *change record* is a backlog from which nothing is ever sent. So it lists every block that
 //! has been written since it began, and survives crashes and handoffs as any backlog does. A backup
 //! takes three steps, while the guest goes on writing:
 //!
 //! 1. The owner begins the new backup's change record.
-//! 2. The owner or its standby opens a snapshot, at that position or a later one.
-//! 3. The owner logs every write that the snapshot may hold, and then *confirms* the new record. Only
+//! 2. The owner or its standby opens a frozen view, at that position or a later one.
+//! 3. The owner logs every write that the frozen view may hold, and then *confirms* the new record. Only
 //!    after that does it read the change record of the earlier backup.
 //!
-//! The earlier record therefore reaches at least to the snapshot, and the new one starts no later than
-//! the snapshot. Writes that are made during the steps are in both, which is harmless.
+//! The earlier record therefore reaches at least to the frozen view, and the new one starts no later than
+//! the frozen view. Writes that are made during the steps are in both, which is harmless.
 //!
 //! Only a confirmed record is used. An owner that is rolled back to before step 3 could lack writes
 //! that are in the backup, and have no record of them.
@@ -23,7 +23,7 @@ use tidewater_ownership::{BackupId, CopyId, Position};
 
 use super::Volume;
 use crate::error::VolumeError;
-use crate::replica::{SnapshotReader, StandbyChanges};
+use crate::replica::{FrozenView, StandbyChanges};
 use crate::tracking::{PeerTracker, ResumeState, Tracker};
 use crate::units::{BlockBitmap, BlockRange, ByteRange, PackedBlocks, block_count, overlap};
 
@@ -37,7 +37,7 @@ const CHANGED_RUNS_MAX: usize = 1024;
 
 impl Volume {
     /// Durably begins the change record of backup `id`, and returns a position that covers every write
-    /// made so far. The backup's snapshot must be at that position or later. It blocks.
+    /// made so far. The backup's frozen view must be at that position or later. It blocks.
     pub fn begin_change_record(&self, id: BackupId) -> io::Result<Position> {
         self.track(|tracker| {
             // An export may have been made with the record that is there.
@@ -56,13 +56,13 @@ impl Volume {
         })
     }
 
-    /// Lets later backups rely on the change record of backup `id`, whose snapshot has been opened. It
+    /// Lets later backups rely on the change record of backup `id`, whose frozen view has been opened. It
     /// blocks.
     pub fn confirm_change_record(&self, id: BackupId) -> io::Result<()> {
         let tracker = self.tracker().ok_or(VolumeError::TrackingStopped)?;
         let record = tracker.peer_tracker(id.as_peer());
         let record = record.ok_or(VolumeError::TrackingStopped)?;
-        // A sync standby's snapshot may hold writes that have only been staged here.
+        // A sync standby's frozen view may hold writes that have only been staged here.
         tracker.apply_staged()?;
         record.backlog().begin_checkpoint(CONFIRMED);
         tracker.complete_checkpoint(&record, CONFIRMED)
@@ -77,7 +77,7 @@ impl Volume {
         let mut parts = Vec::from_iter((!grown.is_empty()).then(|| vec![grown].into()));
         let mut rest = BlockRange::new(0, grown.start);
         while !rest.is_empty() {
-            parts.push(record.backlog().snapshot_part(&mut rest));
+            parts.push(record.backlog().summary_part(&mut rest));
         }
         Some(parts)
     }
@@ -155,32 +155,32 @@ impl Volume {
     ///
     /// Writes are tracked for as long as the reader is connected. Call
     /// [`Volume::stop_tracking_if_unused`] after it has gone. It blocks.
-    pub fn open_owner_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Arc<SnapshotReader>> {
-        self.track(|tracker| tracker.open_snapshot(pinned_bytes_max))
+    pub fn open_owner_view(&self, pinned_bytes_max: u64) -> io::Result<Arc<FrozenView>> {
+        self.track(|tracker| tracker.open_frozen_view(pinned_bytes_max))
     }
 
-    /// Like [`Volume::open_owner_snapshot`], but returns `None` unless the gate is open. No handoff can
-    /// retire the copy before the snapshot exists.
-    pub fn open_snapshot_if_serving(
+    /// Like [`Volume::open_owner_view`], but returns `None` unless the gate is open. No handoff can
+    /// retire the copy before the frozen view exists.
+    pub fn open_view_if_serving(
         &self,
         pinned_bytes_max: u64,
-    ) -> io::Result<Option<Arc<SnapshotReader>>> {
+    ) -> io::Result<Option<Arc<FrozenView>>> {
         let permit = self.gate().try_enter();
-        (permit.map(|_inside| self.open_owner_snapshot(pinned_bytes_max))).transpose()
+        (permit.map(|_inside| self.open_owner_view(pinned_bytes_max))).transpose()
     }
 
-    /// Like [`Volume::open_owner_snapshot`], for one instant of all of `volumes`, which must be tracked.
+    /// Like [`Volume::open_owner_view`], for one instant of all of `volumes`, which must be tracked.
     /// If there are several, their guests' writes wait until the staged ones have reached the images.
-    pub fn open_owner_snapshots(
+    pub fn open_owner_views(
         volumes: &[Arc<Self>],
         pinned_bytes_max: u64,
-    ) -> io::Result<Vec<Arc<SnapshotReader>>> {
+    ) -> io::Result<Vec<Arc<FrozenView>>> {
         if let [volume] = volumes {
-            return Ok(vec![volume.open_owner_snapshot(pinned_bytes_max)?]);
+            return Ok(vec![volume.open_owner_view(pinned_bytes_max)?]);
         }
         let trackers: Option<Vec<_>> = volumes.iter().map(|volume| volume.tracker()).collect();
         let trackers = trackers.ok_or(VolumeError::TrackingStopped)?;
-        Tracker::open_snapshots(&trackers, pinned_bytes_max)
+        Tracker::open_frozen_views(&trackers, pinned_bytes_max)
     }
 }
 

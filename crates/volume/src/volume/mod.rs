@@ -580,7 +580,7 @@ impl Volume {
         self.stop_tracking_unless(|tracker| Ok(tracker.retain_peer_trackers(kept)? > 0))
     }
 
-    /// Stops tracking writes, unless a peer, a snapshot or a guest that commits needs that.
+    /// Stops tracking writes, unless a peer, a frozen view or a guest that commits needs that.
     pub fn stop_tracking_if_unused(&self) -> io::Result<()> {
         self.stop_tracking_unless(|tracker| Ok(!tracker.peer_trackers().is_empty()))
     }
@@ -593,7 +593,7 @@ impl Volume {
         let Some(tracker) = self.tracker() else {
             return Ok(());
         };
-        if !has_peers(&tracker)? && !tracker.has_snapshots() && !self.is_committing() {
+        if !has_peers(&tracker)? && !tracker.has_frozen_views() && !self.is_committing() {
             // This leaves little to do while the guest waits.
             tracker.apply_staged()?;
             tracker.sync_image()?;

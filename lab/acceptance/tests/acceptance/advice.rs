@@ -279,7 +279,7 @@ fn disk_waiting_leads_to_a_waiver_and_copy_kept_to_what_that_has_passed_over() -
         // With no controller, nobody else hears of the write, and the standby stays in sync.
         controller.kill();
         ash.pause()?;
-        let old = ash.snapshot();
+        let old = ash.save_state();
         ash.resume()?;
         write_unwitnessed_and_stop(cluster)?;
         cluster.node("birch").kill();

@@ -319,7 +319,7 @@ fn a_silent_host_is_failed_over_but_only_to_sync_standbys_that_are_not_in_doubt(
         let elm = cluster.node("elm");
         elm.stop()?;
         // A copy whose files were replaced is in doubt, even if they are the same.
-        elm.roll_back(&elm.snapshot()?)?;
+        elm.roll_back(&elm.save_state()?)?;
         elm.start()?;
         wait_until("the disks to be promoted", TIMEOUT, || {
             Ok(owners(cluster, &["root", "data"])? == ["birch", "cedar"])

@@ -166,7 +166,7 @@ fn a_replaced_standby_that_has_the_only_flushed_writes_is_kept() -> Result<()> {
         protect(cluster, "db", "--to birch --sync")?;
         write_mark(cluster, "db", "ash", 1)?;
         ash.stop()?;
-        let snapshot = ash.snapshot()?;
+        let saved_state = ash.save_state()?;
         ash.start()?;
         write_mark(cluster, "db", "ash", 1)?;
         cluster
@@ -175,7 +175,7 @@ fn a_replaced_standby_that_has_the_only_flushed_writes_is_kept() -> Result<()> {
         write_mark(cluster, "db", "ash", 2)?;
 
         birch.kill();
-        ash.roll_back(&snapshot)?;
+        ash.roll_back(&saved_state)?;
         ash.start()?;
         await_alert(cluster, "disk_waiting", "db")?;
         // Part of the fault: the disk waits for longer than the delay.

@@ -276,7 +276,7 @@ fn an_owner_in_doubt_waits_for_a_standby_whose_drive_is_missing() -> Result<()> 
         drive.restart_unmounted()?;
         let birch = cluster.node("birch");
         birch.stop()?;
-        birch.roll_back(&birch.snapshot()?)?;
+        birch.roll_back(&birch.save_state()?)?;
         birch.start()?;
         await_alert(cluster, "disk_waiting", "the copy on ash cannot be opened")?;
         assert_serves_nothing(cluster, "birch");
@@ -332,7 +332,7 @@ fn a_registry_that_forgot_a_move_waits_for_the_missing_drive_that_has_the_disk()
         cluster.move_to("db", "birch")?;
         let machine = [cluster.node("birch"), cluster.node("controller-0")];
         machine.iter().for_each(|node| node.kill());
-        let snapshots = [machine[0].snapshot()?, machine[1].snapshot()?];
+        let saved_states = [machine[0].save_state()?, machine[1].save_state()?];
         machine.iter().try_for_each(|node| node.start())?;
         ensure_served(cluster, "birch", 1)?;
         cluster.move_to("db", "ash")?;
@@ -341,8 +341,8 @@ fn a_registry_that_forgot_a_move_waits_for_the_missing_drive_that_has_the_disk()
 
         cluster.node("ash").kill();
         unmount(&drive.path)?;
-        for (node, snapshot) in machine.iter().zip(&snapshots) {
-            node.roll_back(snapshot)?;
+        for (node, saved_state) in machine.iter().zip(&saved_states) {
+            node.roll_back(saved_state)?;
             node.start()?;
         }
         drive.restart_agent()?;

@@ -4,14 +4,14 @@
 //! inodes and their times, so only the positions of the disk's copies show that it is old.
 
 use anyhow::{Context, Result};
-use tidewater_rig::{Cluster, DeviceSnapshot, FileSystem, Node, Snapshot, have_root};
+use tidewater_rig::{Cluster, FileSystem, Node, SavedDevice, SavedState, have_root};
 
 use crate::harness::{GIB, run_scenario, three_hosts, with_cluster};
 
 /// What a node once had.
 pub(crate) enum Past {
-    Files(Snapshot),
-    Device(DeviceSnapshot),
+    Files(SavedState),
+    Device(SavedDevice),
 }
 
 /// Plays `story` on hosts that have directories, and then on hosts that have devices.
@@ -28,8 +28,8 @@ impl Past {
     /// The node must be paused or down.
     pub(crate) fn of(node: &Node) -> Result<Self> {
         match node.file_system() {
-            Some(_) => node.snapshot_device().map(Self::Device),
-            None => node.snapshot().map(Self::Files),
+            Some(_) => node.save_device().map(Self::Device),
+            None => node.save_state().map(Self::Files),
         }
     }
 

@@ -333,7 +333,7 @@ fn a_standby_in_an_imported_file_gives_up_its_point_if_its_directory_is_restored
         let (_, guest) = standby_in_place(cluster)?;
         let ash = cluster.node("ash");
         ash.kill();
-        let backup = ash.snapshot()?;
+        let backup = ash.save_state()?;
         ash.start()?;
         let writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
         writing.stop()?;

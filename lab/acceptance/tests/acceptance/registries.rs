@@ -200,7 +200,7 @@ pub(crate) fn back_up(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> 
 
 /// Returns a step that takes the store back to now and leaves no trace, as a snapshot of the file
 /// system would. The controller must be stopped at both moments.
-pub(crate) fn snapshot_store(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
+pub(crate) fn save_store(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
     let database = cluster
         .node("controller-0")
         .data_dir()
@@ -220,7 +220,7 @@ fn so_does_an_old_store_directory_that_is_put_back_without_a_word() -> Result<()
         let controller = cluster.node("controller-0");
         forget_a_move(cluster, || {
             controller.kill();
-            let old = controller.snapshot()?;
+            let old = controller.save_state()?;
             controller.start()?;
             cluster.wait_until_up()?;
             Ok(move || controller.roll_back(&old))
@@ -235,7 +235,7 @@ fn and_a_store_that_is_rolled_back_in_place() -> Result<()> {
         let controller = cluster.node("controller-0");
         forget_a_move(cluster, || {
             controller.kill();
-            let revert = snapshot_store(cluster)?;
+            let revert = save_store(cluster)?;
             controller.start()?;
             cluster.wait_until_up()?;
             Ok(move || {
@@ -351,7 +351,7 @@ fn a_deleted_disk_that_a_rollback_brings_back_is_not_restored_but_deleted() -> R
         cluster.small_disk("db", "ash")?;
         let image = cluster.image("db", "ash")?;
         ash.kill();
-        let old = ash.snapshot()?;
+        let old = ash.save_state()?;
         ash.start()?;
         cluster.cli().disk_delete("db")?;
         wait_until("its copy to go", TIMEOUT, || Ok(!image.exists()))?;

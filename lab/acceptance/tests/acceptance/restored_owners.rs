@@ -12,7 +12,7 @@ use tidewater_rig::{Cluster, CopyRole, Role, Run, StandbyState, TIMEOUT, wait_fo
 
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
-use crate::registries::{back_up, snapshot_store};
+use crate::registries::{back_up, save_store};
 use crate::waits::{Wait, assert_serves_nothing, ensure_kept, ensure_served};
 
 const BEFORE_FAILOVER: u8 = 1;
@@ -129,7 +129,7 @@ fn an_owner_waits_for_its_standby_when_nobody_says_that_the_store_was_rolled_bac
         let controller = cluster.node("controller-0");
         create(cluster)?;
         controller.kill();
-        let revert = snapshot_store(cluster)?;
+        let revert = save_store(cluster)?;
         controller.start()?;
         cluster.wait_until_up()?;
         fail_over(cluster)?;
@@ -170,7 +170,7 @@ fn a_store_that_is_copied_back_in_place_counts_as_restored() -> Result<()> {
 fn a_killed_owner_waits_for_its_standby_when_a_rollback_of_the_store_leaves_no_trace() -> Result<()>
 {
     with_cluster(|cluster| {
-        let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
+        let revert = fail_over_unseen(cluster, || save_store(cluster))?;
         cluster.node("birch").kill();
         cluster.node("controller-0").kill();
         revert()?;
@@ -256,7 +256,7 @@ fn a_forced_start_that_ends_the_write_session_drops_its_guests_then_and_not_at_t
 #[test]
 fn removing_a_standby_does_not_delete_it_if_it_had_taken_the_disk_over() -> Result<()> {
     with_cluster(|cluster| {
-        let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
+        let revert = fail_over_unseen(cluster, || save_store(cluster))?;
         force_former_owner(cluster, revert)?;
         cluster.operate("standby remove db")?;
         true_owner_is_kept(cluster)
@@ -273,7 +273,7 @@ fn a_source_waits_for_a_destination_whose_handoff_was_forgotten_and_that_copy_is
         let job = cluster.hold("db", "birch")?;
         cluster.node("cedar").kill();
         controller.kill();
-        let revert = snapshot_store(cluster)?;
+        let revert = save_store(cluster)?;
         controller.start()?;
         ash.stall_at("source-before-retire", TIMEOUT)?;
         cluster.cli().move_complete(&job.id, &[])?;
@@ -294,7 +294,7 @@ fn true_owner_returns_while_forced_owner_is_down(
 ) -> Result<()> {
     with_cluster(|cluster| {
         let ash = cluster.node("ash");
-        let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
+        let revert = fail_over_unseen(cluster, || save_store(cluster))?;
         force_former_owner(cluster, revert)?;
         ash.kill();
 

@@ -420,7 +420,7 @@ fn a_host_that_is_reverted_to_before_the_handoff_or_emptied_gets_every_byte() ->
     with_devices(|cluster| {
         let guest = cluster.disk_with("db", "ash", layout())?;
         let ash = cluster.node("ash");
-        let as_owner = ash.snapshot_device()?;
+        let as_owner = ash.save_device()?;
         let id = evacuate(cluster, &guest)?;
         ash.roll_back_device(&as_owner)?;
         ash.start()?;
@@ -441,7 +441,7 @@ fn a_host_that_is_reverted_to_an_earlier_absence_is_not_given_the_later_record()
         let guest = cluster.disk_with("db", "ash", layout())?;
         let ash = cluster.node("ash");
         let id = evacuate(cluster, &guest)?;
-        let first_absence = ash.snapshot_device()?;
+        let first_absence = ash.save_device()?;
         change(cluster, &guest)?;
         return_with_only_changes(cluster, &id)?;
 
@@ -462,7 +462,7 @@ fn a_new_owner_whose_directory_was_copied_while_in_use_forgets_its_record() -> R
         let away = cluster.node(&owner(cluster)?);
         let epoch = cluster.cli().disk("db")?.epoch;
         away.pause()?;
-        let copied = away.snapshot()?;
+        let copied = away.save_state()?;
         away.roll_back(&copied)?;
         away.start()?;
         // The disk waits if the controller had heard of any write in its epoch.
@@ -554,24 +554,24 @@ fn a_former_owner_has_a_date_only_if_its_files_are_from_after_its_move() -> Resu
     with_cluster(|cluster| {
         let ash = cluster.node("ash");
         cluster.operate("disk create db --size 4M --host ash")?;
-        let snapshot = || {
+        let save_state = || {
             ash.pause()?;
-            let snapshot = ash.snapshot()?;
-            ash.resume().map(|()| snapshot)
+            let saved_state = ash.save_state()?;
+            ash.resume().map(|()| saved_state)
         };
         // This is from the very epoch that the move ends.
-        let before = snapshot()?;
+        let before = save_state()?;
         cluster.operate("move start db --to birch --wait")?;
         wait_until("ash to note its retirement", TIMEOUT, || {
             let mut copies = std::fs::read_dir(ash.data_dir().join("copies"))?.flatten();
             Ok(copies.any(|copy| copy.path().join("retired").exists()))
         })?;
-        let after = snapshot()?;
+        let after = save_state()?;
 
         let mut tries = 0;
-        for (snapshot, has_date) in [(after, true), (before, false)] {
+        for (saved_state, has_date) in [(after, true), (before, false)] {
             ash.kill();
-            ash.roll_back(&snapshot)?;
+            ash.roll_back(&saved_state)?;
             ash.start()?;
             cluster.wait_until_up()?;
             let disk = wait_for("a recovery", TIMEOUT, || {

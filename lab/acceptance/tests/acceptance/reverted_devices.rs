@@ -91,7 +91,7 @@ fn a_sync_standby_protects_a_flush_from_the_moment_that_it_is_acknowledged() -> 
         // A report that never ends keeps the owner from raising its position for the next one.
         cluster.node("controller-0").pause()?;
         write(&guest, NEW)?;
-        let before_flush = ash.snapshot_device()?;
+        let before_flush = ash.save_device()?;
         guest.execute(Request::Flush)?;
         ash.kill();
         cluster.node("controller-0").resume()?;
@@ -121,7 +121,7 @@ fn a_sync_standby_that_has_restarted_still_protects_the_last_flush() -> Result<(
         cluster.node("controller-0").pause()?;
         // The first write after a pause is followed by a checkpoint, which would store the position too.
         std::thread::sleep(std::time::Duration::from_millis(250));
-        let before_write = ash.snapshot_device()?;
+        let before_write = ash.save_device()?;
         write(&guest, NEW)?;
         guest.execute(Request::Flush)?;
         birch.kill();
@@ -352,7 +352,7 @@ fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
     // The first raise may be left over from an earlier write.
     await_raise(&|| write(&guest, NEW))?;
     await_raise(&|| write(&guest, NEW))?;
-    let before_flush = ash.snapshot_device()?;
+    let before_flush = ash.save_device()?;
     await_raise(&|| guest.execute(Request::Flush).map(drop))?;
     // A new disk is shown only once its host has reported it, so the position has been heard too.
     cluster.cli().disk_create("other", MIB, "ash")?;
@@ -424,7 +424,7 @@ fn a_former_owner_is_kept_if_its_standby_was_reverted_before_the_failover() -> R
         add_standby(cluster, "--sync")?;
         let image = cluster.image("db", "ash")?;
         controller.kill();
-        let old = birch.snapshot_device()?;
+        let old = birch.save_device()?;
         flush_across_reports(cluster, &image, NEW)?;
         ash.cut_power(PowerLoss::Total)?;
         birch.roll_back_device(&old)?;

@@ -46,10 +46,10 @@ fn flush_new_data(cluster: &Cluster) -> Result<()> {
 /// Flushes new data, stops the agent in good order, and starts it on the volume as it was before.
 fn revert_while_stopped(cluster: &Cluster) -> Result<()> {
     let ash = cluster.node("ash");
-    let snapshot = ash.snapshot_import_volume()?;
+    let saved_state = ash.save_import_volume()?;
     flush_new_data(cluster)?;
     ash.stop()?;
-    ash.roll_back_import_volume(&snapshot)?;
+    ash.roll_back_import_volume(&saved_state)?;
     ash.start()
 }
 
@@ -87,9 +87,9 @@ fn a_revert_that_undoes_only_the_flushes_just_before_a_kill_is_noticed() -> Resu
         add_standby(cluster, "--sync")?;
         // A report that never ends keeps the owner from storing anything for the next one.
         cluster.node("controller-0").pause()?;
-        let snapshot = ash.snapshot_import_volume()?;
+        let saved_state = ash.save_import_volume()?;
         flush_new_data(cluster)?;
-        ash.roll_back_import_volume(&snapshot)?;
+        ash.roll_back_import_volume(&saved_state)?;
         cluster.node("controller-0").resume()?;
         ash.start()?;
         ensure_rebuilt(cluster)
@@ -101,13 +101,13 @@ fn a_reverted_image_does_not_serve_or_overwrite_its_async_standby() -> Result<()
     with_imported_disk(FileSystem::Ext4, |cluster| {
         let ash = cluster.node("ash");
         add_standby(cluster, "")?;
-        let snapshot = ash.snapshot_import_volume()?;
+        let saved_state = ash.save_import_volume()?;
         flush_new_data(cluster)?;
         wait_for("the standby to have it", TIMEOUT, || {
             ensure!(read(cluster, "birch", "db")? == NEW);
             Ok(())
         })?;
-        ash.roll_back_import_volume(&snapshot)?;
+        ash.roll_back_import_volume(&saved_state)?;
         ash.start()?;
         ensure_quarantined(cluster)?;
         cluster.operate("disk recover db --as rescued")?;

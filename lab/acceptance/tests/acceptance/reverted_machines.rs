@@ -44,14 +44,14 @@ fn revert_owner_and_registry(
         create_disk(cluster)?;
         match revert {
             Revert::Device => {
-                let snapshot = ash.snapshot_device()?;
+                let saved_state = ash.save_device()?;
                 change(cluster)?;
-                ash.roll_back_device(&snapshot)?;
+                ash.roll_back_device(&saved_state)?;
             }
             Revert::CopiedFiles => {
                 ash.pause()?;
                 controller.pause()?;
-                let (copies, store) = (ash.snapshot()?, controller.snapshot()?);
+                let (copies, store) = (ash.save_state()?, controller.save_state()?);
                 controller.resume()?;
                 ash.resume()?;
                 change(cluster)?;
@@ -143,7 +143,7 @@ fn revert_owner_of_late_replica(
         let image = cluster.image("db", "birch")?;
         let replica = std::fs::File::open(&image)?;
         cluster.partition(&["ash", "birch"], &["controller-0"])?;
-        let snapshot = ash.snapshot_device()?;
+        let saved_state = ash.save_device()?;
         write_and_flush(cluster, "ash", NEW)?;
         wait_until("the replica to have the write", TIMEOUT, || {
             let mut first = [0];
@@ -151,7 +151,7 @@ fn revert_owner_of_late_replica(
             Ok(first == [NEW])
         })?;
         birch.kill();
-        ash.roll_back_device(&snapshot)?;
+        ash.roll_back_device(&saved_state)?;
         cluster.heal()?;
         ash.start()?;
 
@@ -212,11 +212,11 @@ fn revert_standby_unseen(cluster: &Cluster) -> Result<()> {
     let birch = cluster.node("birch");
     create_disk(cluster)?;
     add_standby(cluster, "--sync")?;
-    let snapshot = birch.snapshot_device()?;
+    let saved_state = birch.save_device()?;
     write_and_flush(cluster, "ash", NEW)?;
     cluster.node("controller-0").kill();
     cluster.node("ash").kill();
-    birch.roll_back_device(&snapshot)?;
+    birch.roll_back_device(&saved_state)?;
     cluster.node("controller-0").start()?;
     birch.start()?;
     cluster.wait_until_up()

@@ -40,10 +40,7 @@ fn hosts(store: Store, bystander: Bystander) -> Result<Builder> {
 
 /// Saves the registry without its knowledge. Returns a step that puts it back, and leaves the
 /// controller stopped. For etcd these are the commands in its own manual.
-fn snapshot_registry(
-    cluster: &Cluster,
-    store: Store,
-) -> Result<Box<dyn FnOnce() -> Result<()> + '_>> {
+fn save_registry(cluster: &Cluster, store: Store) -> Result<Box<dyn FnOnce() -> Result<()> + '_>> {
     let controller = cluster.node("controller-0");
     if let Store::Etcd { .. } = store {
         let file = cluster.sandbox().path("etcd.snapshot");
@@ -53,8 +50,8 @@ fn snapshot_registry(
             cluster.restore_etcd_snapshot(&file)
         }));
     }
-    let snapshot = controller.snapshot_device()?;
-    Ok(Box::new(move || controller.roll_back_device(&snapshot)))
+    let saved_state = controller.save_device()?;
+    Ok(Box::new(move || controller.roll_back_device(&saved_state)))
 }
 
 /// A write to an owner that has been overtaken, and does not know it. It leaves the mark alone.
@@ -103,7 +100,7 @@ fn forget_a_promotion(
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
         let guest = connect(cluster, "ash", "db")?;
-        let restore = snapshot_registry(cluster, store)?;
+        let restore = save_registry(cluster, store)?;
         cluster.partition(&["ash"], &["birch", "controller-0"])?;
         cluster.operate("standby promote db")?;
         write_and_flush(cluster, "birch", NEW)?;
@@ -168,7 +165,7 @@ fn forget_a_drop(bystander: Bystander) -> Result<()> {
     with_machines(hosts(ONE_MEMBER, bystander)?, |cluster| {
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
-        let restore = snapshot_registry(cluster, ONE_MEMBER)?;
+        let restore = save_registry(cluster, ONE_MEMBER)?;
         cluster.node("birch").kill();
         write_and_flush(cluster, "ash", NEW)?;
         for node in cluster.nodes() {
@@ -231,9 +228,9 @@ fn with_three_members(
         let cedar = cluster.node("cedar");
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
-        let snapshot = cedar.snapshot_device()?;
+        let saved_state = cedar.save_device()?;
         scenario(cluster, &|| match device {
-            Device::Old => cedar.roll_back_device(&snapshot),
+            Device::Old => cedar.roll_back_device(&saved_state),
             Device::Empty => cedar.erase_device(),
         })
     })
@@ -435,9 +432,9 @@ fn a_surviving_controller_notices_an_owner_that_went_back_with_the_registry() ->
     with_machines(hosts, |cluster| {
         let ash = cluster.node("ash");
         create_disk(cluster)?;
-        let snapshot = ash.snapshot_device()?;
+        let saved_state = ash.save_device()?;
         flush_across_reports(cluster, &cluster.image("db", "ash")?, NEW)?;
-        ash.roll_back_device(&snapshot)?;
+        ash.roll_back_device(&saved_state)?;
         cluster.start_machine("ash")?;
         Wait::for_choice(&["ash"]).await_shown(cluster).map(drop)
     })

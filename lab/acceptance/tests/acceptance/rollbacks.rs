@@ -65,9 +65,9 @@ pub(crate) fn add_standby(cluster: &Cluster, flags: &str) -> Result<()> {
 fn copy_owners_directory(cluster: &Cluster) -> Result<Past> {
     let ash = cluster.node("ash");
     ash.pause()?;
-    let snapshot = Past::of(ash);
+    let saved_state = Past::of(ash);
     ash.resume()?;
-    snapshot
+    saved_state
 }
 
 /// Makes a flushed write that only the standby witnesses, and then stops every process.
@@ -280,7 +280,7 @@ fn a_standby_is_kept_if_an_operator_starts_an_owner_that_went_back_with_the_regi
         create_disk(cluster)?;
         add_standby(cluster, "")?;
         controller.kill();
-        let old_registry = controller.snapshot()?;
+        let old_registry = controller.save_state()?;
         let old_owner = copy_owners_directory(cluster)?;
         controller.start()?;
         for _ in 0..3 {
@@ -354,7 +354,7 @@ fn a_sync_standby_that_was_put_back_from_a_copy_is_not_promoted() -> Result<()> 
         // With no controller, the pause cannot take the standby out of sync.
         cluster.node("controller-0").kill();
         birch.pause()?;
-        let old = birch.snapshot();
+        let old = birch.save_state();
         birch.resume()?;
         write_unwitnessed_and_stop(cluster)?;
         birch.roll_back(&old?)?;

@@ -18,8 +18,8 @@ pub(super) fn round(trial: &Trial, disks: &[&str]) -> Result<()> {
     let host = before[fastrand::usize(..disks.len())][pick(&[0, 0, 1])].as_str();
     let targets = [HOSTS.as_slice(), &[host, host]].concat();
 
-    let take_snapshot = || trial.cluster.node(host).snapshot_device();
-    let snapshot = (fastrand::u8(..3) == 0).then(take_snapshot).transpose()?;
+    let save_state = || trial.cluster.node(host).save_device();
+    let saved_state = (fastrand::u8(..3) == 0).then(save_state).transpose()?;
 
     let mut order = format!("evacuate --host {host}");
     if fastrand::bool() {
@@ -35,8 +35,8 @@ pub(super) fn round(trial: &Trial, disks: &[&str]) -> Result<()> {
     check_without(trial, host, disks, &before)?;
 
     // The host sometimes returns with a device from before its evacuation, or with an empty one.
-    if snapshot.is_some() || fastrand::u8(..5) == 0 {
-        trial.replace_device(host, snapshot.as_ref())?;
+    if saved_state.is_some() || fastrand::u8(..5) == 0 {
+        trial.replace_device(host, saved_state.as_ref())?;
     }
     *trial.closed_host.lock() = None;
     trial.heal()?;

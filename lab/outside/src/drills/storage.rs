@@ -17,13 +17,13 @@ pub(super) fn round(trial: &Trial, disks: &[&str]) -> Result<()> {
         let to = host_besides(&[victim, &async_standby]);
         trial.insist(&format!("move start async --to {to} --wait"))?;
     }
-    let take_snapshot = || trial.cluster.node(victim).snapshot_device();
-    let snapshot = (fastrand::u8(..3) > 0).then(take_snapshot).transpose()?;
+    let save_state = || trial.cluster.node(victim).save_device();
+    let saved_state = (fastrand::u8(..3) > 0).then(save_state).transpose()?;
     sleep_ms(1000..9000);
     // Taking the snapshot may have held a standby up.
     trial.await_recovery(disks)?;
 
-    trial.replace_device(victim, snapshot.as_ref())?;
+    trial.replace_device(victim, saved_state.as_ref())?;
     // The host that could contradict the victim is usually silent when the victim returns.
     let witness = match victim {
         _ if *victim == sync_owner => &sync_standby,

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::machine::Machine;
 use self::machine::{ProcessSlot, Resident};
-pub use self::storage::{DeviceSnapshot, ImportVolumeSnapshot};
+pub use self::storage::{SavedDevice, SavedImportVolume};
 use crate::{
     clock::WallClock,
     file_system::PowerLoss,
@@ -51,7 +51,7 @@ pub(crate) struct Launch {
 
 /// A copy of a node's files, which [`Node::roll_back`] can put back.
 #[derive(Debug)]
-pub struct Snapshot(tempfile::TempDir);
+pub struct SavedState(tempfile::TempDir);
 
 /// One member of a cluster, which runs at most one process at a time.
 ///
@@ -378,24 +378,24 @@ impl Node {
 
     /// Copies the node's data and imported images, and keeps their holes. The process must be
     /// paused or down.
-    pub fn snapshot(&self) -> Result<Snapshot> {
+    pub fn save_state(&self) -> Result<SavedState> {
         self.restore_power()?;
-        let snapshot = tempfile::tempdir_in(self.sandbox.path(""))?;
-        copy_directory(&self.data_dir(), &snapshot.path().join("data"))?;
-        copy_directory(&self.import_dir(), &snapshot.path().join("import"))?;
-        Ok(Snapshot(snapshot))
+        let saved_state = tempfile::tempdir_in(self.sandbox.path(""))?;
+        copy_directory(&self.data_dir(), &saved_state.path().join("data"))?;
+        copy_directory(&self.import_dir(), &saved_state.path().join("import"))?;
+        Ok(SavedState(saved_state))
     }
 
     /// Kills the process and replaces the node's files with those of `snapshot`.
-    pub fn roll_back(&self, snapshot: &Snapshot) -> Result<()> {
+    pub fn roll_back(&self, saved_state: &SavedState) -> Result<()> {
         ensure!(
-            snapshot.0.path().exists(),
-            "the snapshot is of a cluster that has ended"
+            saved_state.0.path().exists(),
+            "the saved state is of a cluster that has ended"
         );
         self.wipe()?;
         fs::remove_dir_all(self.import_dir())?;
-        copy_directory(&snapshot.0.path().join("data"), &self.data_dir())?;
-        copy_directory(&snapshot.0.path().join("import"), &self.import_dir())?;
+        copy_directory(&saved_state.0.path().join("data"), &self.data_dir())?;
+        copy_directory(&saved_state.0.path().join("import"), &self.import_dir())?;
         self.machine.sync()
     }
 }

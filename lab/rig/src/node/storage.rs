@@ -21,11 +21,11 @@ use crate::{
 
 /// What a machine's devices held at one instant.
 #[derive(Debug)]
-pub struct DeviceSnapshot(Vec<TempPath>);
+pub struct SavedDevice(Vec<TempPath>);
 
 /// What an agent's import volume held at one instant.
 #[derive(Debug)]
-pub struct ImportVolumeSnapshot(TempPath);
+pub struct SavedImportVolume(TempPath);
 
 impl Node {
     /// Starts a fault of the node's device, in place of any earlier one. It lasts until
@@ -123,19 +123,19 @@ impl Node {
     ///
     /// On an agent's machine with `Builder::faulty_devices`, the copy lacks whatever was only in the
     /// page cache. Any other file system is frozen for the copy, which syncs it first.
-    pub fn snapshot_device(&self) -> Result<DeviceSnapshot> {
+    pub fn save_device(&self) -> Result<SavedDevice> {
         self.loop_mount()?;
         let frozen: Result<Vec<_>> = self.machine.mounts().map(LoopMount::freeze).collect();
         let _frozen = frozen?;
         let copies = self.machine.mounts().map(|mount| self.copy_device(mount));
-        Ok(DeviceSnapshot(copies.collect::<Result<_>>()?))
+        Ok(SavedDevice(copies.collect::<Result<_>>()?))
     }
 
     /// Cuts the machine's power, unless it is off, and puts a snapshot in place of its devices.
     /// Every node of the machine goes back in time, and `start` then boots from the snapshot.
-    pub fn roll_back_device(&self, snapshot: &DeviceSnapshot) -> Result<()> {
+    pub fn roll_back_device(&self, saved_state: &SavedDevice) -> Result<()> {
         self.cut_power(PowerLoss::Total)?;
-        let mut pairs = self.machine.mounts().zip(&snapshot.0);
+        let mut pairs = self.machine.mounts().zip(&saved_state.0);
         pairs.try_for_each(|(mount, copy)| mount.replace_device_with(copy))
     }
 
@@ -147,21 +147,21 @@ impl Node {
     }
 
     /// Copies only the agent's import volume. Needs `Builder::import_volumes`.
-    pub fn snapshot_import_volume(&self) -> Result<ImportVolumeSnapshot> {
+    pub fn save_import_volume(&self) -> Result<SavedImportVolume> {
         let volume = self.import_volume()?;
         let _frozen = volume.freeze()?;
-        self.copy_device(volume).map(ImportVolumeSnapshot)
+        self.copy_device(volume).map(SavedImportVolume)
     }
 
     /// Kills the agent unless it has been stopped, and mounts a snapshot in place of its import
     /// volume. The file system that holds its data stays mounted, and keeps everything.
-    pub fn roll_back_import_volume(&self, snapshot: &ImportVolumeSnapshot) -> Result<()> {
+    pub fn roll_back_import_volume(&self, saved_state: &SavedImportVolume) -> Result<()> {
         let volume = self.import_volume()?;
         self.kill();
         let _powered = self.machine.power_on()?;
         volume.shut_down(PowerLoss::Total)?;
         volume.unmount()?;
-        volume.replace_device_with(&snapshot.0)?;
+        volume.replace_device_with(&saved_state.0)?;
         volume.mount()
     }
 

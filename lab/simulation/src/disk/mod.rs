@@ -133,11 +133,11 @@ pub(crate) struct Files {
 
 /// What the device under an image held at one instant.
 #[derive(Clone, Debug)]
-pub struct ImageSnapshot(Inode);
+pub struct SavedImage(Inode);
 
 /// What the device under a copy's other files held at one instant.
 #[derive(Clone, Debug)]
-pub struct DirectorySnapshot(Files);
+pub struct SavedDirectory(Files);
 
 thread_local! {
     static OTHER_THREAD: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) };
@@ -253,35 +253,35 @@ impl Disk {
     }
 
     /// Takes a snapshot of the image alone. It includes any of the image's unsynced changes.
-    pub fn snapshot_image(&self) -> ImageSnapshot {
+    pub fn save_image(&self) -> SavedImage {
         let files = &self.0.lock().files;
         let mut image = files.inodes[files.names[Path::new(IMAGE)]].clone();
         image.lose_power();
-        ImageSnapshot(image)
+        SavedImage(image)
     }
 
     /// Kills the process and puts a snapshot in place of the image. The other files stay as they are.
-    pub fn revert_image(&self, snapshot: ImageSnapshot) {
+    pub fn revert_image(&self, saved_state: SavedImage) {
         self.crash(Fault::Kill);
         let State { files, boots, .. } = &mut *self.0.lock();
-        files.inodes[files.names[Path::new(IMAGE)]] = snapshot.0;
+        files.inodes[files.names[Path::new(IMAGE)]] = saved_state.0;
         *boots += 1;
     }
 
     /// Takes a snapshot of the device that has every file but the image.
-    pub fn snapshot_beside_image(&self) -> DirectorySnapshot {
-        let mut files = self.snapshot();
+    pub fn save_beside_image(&self) -> SavedDirectory {
+        let mut files = self.save_state();
         files.lose_power();
-        DirectorySnapshot(files)
+        SavedDirectory(files)
     }
 
     /// Kills the process and puts a snapshot in place of every file but the image.
-    pub fn revert_beside_image(&self, DirectorySnapshot(mut snapshot): DirectorySnapshot) {
+    pub fn revert_beside_image(&self, SavedDirectory(mut saved_state): SavedDirectory) {
         self.crash(Fault::Kill);
         let State { files, boots, .. } = &mut *self.0.lock();
         let image = files.names[Path::new(IMAGE)];
-        snapshot.inodes[image] = files.inodes[image].clone();
-        *files = snapshot;
+        saved_state.inodes[image] = files.inodes[image].clone();
+        *files = saved_state;
         *boots += 1;
     }
 
@@ -489,7 +489,7 @@ impl Disk {
         self.0.lock().has_dropped_writes = true;
     }
 
-    pub(crate) fn snapshot(&self) -> Files {
+    pub(crate) fn save_state(&self) -> Files {
         self.0.lock().files.clone()
     }
 

@@ -7,7 +7,7 @@ use tidewater_device::SECTOR_BYTES;
 use tidewater_ownership::{BackupChange, BackupId, Change, Event, Position};
 use tidewater_volume::{BLOCK_BYTES, BlockRange, StandbyChanges, Volume};
 
-use super::{Peer, Snapshot, World};
+use super::{Peer, SavedState, World};
 use crate::disk::{Fault, index};
 use crate::guest::{Stamps, expect_equal};
 use crate::random::any;
@@ -39,7 +39,7 @@ struct UnderWay {
     /// The owner's process that began it.
     agent: u64,
     position: Position,
-    /// What its snapshot holds, once that is open.
+    /// What its frozen view holds, once that is open.
     content: Option<Stamps>,
 }
 
@@ -140,7 +140,7 @@ impl World {
                 ..
             }) => return self.confirm_backup(id, content),
             Some(begun) => Some(UnderWay {
-                content: self.open_backup_snapshot(begun.position, is_from_standby),
+                content: self.open_backup_view(begun.position, is_from_standby),
                 ..begun
             }),
         };
@@ -176,16 +176,12 @@ impl World {
         })
     }
 
-    /// Opens a snapshot at `position` or later, if that can be done now, and returns what it holds.
-    fn open_backup_snapshot(
-        &mut self,
-        position: Position,
-        is_from_standby: bool,
-    ) -> Option<Stamps> {
+    /// Opens a frozen view at `position` or later, if that can be done now, and returns what it holds.
+    fn open_backup_view(&mut self, position: Position, is_from_standby: bool) -> Option<Stamps> {
         if is_from_standby {
             let standby = &mut self.peers[Peer::Standby as usize];
             let readers = standby.readers.len();
-            standby.open_snapshot(&self.guest, u64::MAX);
+            standby.open_frozen_view(&self.guest, u64::MAX);
             let (reader, content) = standby.readers.get(readers)?;
             let is_fit = reader.point().position >= position
                 && reader.size_bytes() == self.owner.volume.size_bytes();
@@ -193,7 +189,7 @@ impl World {
         }
         self.owner.readers.retain(|_| fastrand::bool());
         let pinned_bytes_max = any(&[16 << 10, u64::MAX]);
-        let opened = self.owner.volume.open_owner_snapshot(pinned_bytes_max);
+        let opened = self.owner.volume.open_owner_view(pinned_bytes_max);
         // This may have started tracking, at a position that untracked writes have not raised.
         self.note_position();
         let reader = opened.ok()?;
@@ -286,10 +282,10 @@ impl World {
         Some(Vec::from_iter(Vec::from_iter(listed).pop()??))
     }
 
-    /// Reverts the owner's device to `snapshot`, and checks that any change record which it then offers
+    /// Reverts the owner's device to `frozen_view`, and checks that any change record which it then offers
     /// is right, even if nobody notices the rollback. This ends the history.
-    pub(crate) fn expect_backups_to_survive_rollback(&mut self, snapshot: &Snapshot) {
-        if self.revert_owner(snapshot) {
+    pub(crate) fn expect_backups_to_survive_rollback(&mut self, saved_state: &SavedState) {
+        if self.revert_owner(saved_state) {
             let content = self.owner.image();
             for backup in &self.backups.taken {
                 backup.expect_differences_listed(&self.owner.volume, &content);

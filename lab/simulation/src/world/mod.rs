@@ -30,7 +30,7 @@ use tidewater_volume::{BLOCK_BYTES, ByteRange, Staged, Volume, WriteOp};
 
 use self::backups::Backups;
 pub(crate) use self::pipelining::run_tracker_task;
-pub use self::rollback::Snapshot;
+pub use self::rollback::SavedState;
 use crate::agent::Agent;
 use crate::disk::{Disk, Fault, IMAGE, index};
 use crate::guest::{Guest, Stamps, expect_equal, stamped, stamps_of};
@@ -398,12 +398,12 @@ impl World {
             .unwrap_or_default()
     }
 
-    /// Checks that the standby equals the disk at its recovery point, and that its snapshot readers
+    /// Checks that the standby equals the disk at its recovery point, and that its frozen views
     /// have not changed.
     pub fn check_standby(&mut self) {
         let standby = &mut self.peers[Peer::Standby as usize];
         let readers = standby.readers.len();
-        standby.open_snapshot(&self.guest, u64::MAX);
+        standby.open_frozen_view(&self.guest, u64::MAX);
         standby.readers.truncate(readers);
         standby.check_readers();
     }

@@ -57,7 +57,7 @@ impl World {
         if !host.disk.is_down() {
             tolerate(host.volume.sync_retired());
         }
-        let earlier = host.when_retired.replace(host.disk.snapshot());
+        let earlier = host.when_retired.replace(host.disk.save_state());
         match earlier {
             Some(files) if strikes(8) => host.disk.restore(files),
             _ if strikes(2) => host.disk.crash(Fault::PowerCut),

@@ -7,23 +7,23 @@ use crate::disk::{Fault, Files};
 
 /// What a host's device held at one instant, with any of the writes that were in its cache.
 #[derive(Clone, Debug)]
-pub struct Snapshot {
+pub struct SavedState {
     files: Files,
     copy: CopyId,
 }
 
 impl World {
     /// Takes a snapshot of the device of `peer`, or else of the owner.
-    pub fn snapshot(&self, peer: Option<Peer>) -> Snapshot {
-        Snapshot {
-            files: self.disk(peer).snapshot(),
+    pub fn save_state(&self, peer: Option<Peer>) -> SavedState {
+        SavedState {
+            files: self.disk(peer).save_state(),
             copy: self.host(peer).copy(),
         }
     }
 
     /// Reverts the device of `peer` to `snapshot`, and starts that peer again.
-    pub fn roll_back(&mut self, peer: Peer, snapshot: &Snapshot) {
-        self.disk(Some(peer)).restore(snapshot.files.clone());
+    pub fn roll_back(&mut self, peer: Peer, saved_state: &SavedState) {
+        self.disk(Some(peer)).restore(saved_state.files.clone());
         self.peers[peer as usize].promised = Position::default();
         self.crash(Some(peer), Fault::PowerCut);
     }
@@ -32,8 +32,8 @@ impl World {
     /// device to `snapshot`. If the owner then lacks a flushed write, all three must be able to
     /// tell, since a roll call compares the owner's position with theirs.
     /// The devices must be sound. This ends the history, because flushed writes may now be gone.
-    pub fn expect_rollback_to_be_noticed(&mut self, snapshot: &Snapshot) {
-        if snapshot.copy != self.owner.copy() {
+    pub fn expect_rollback_to_be_noticed(&mut self, saved_state: &SavedState) {
+        if saved_state.copy != self.owner.copy() {
             return;
         }
         assert!(self.flush(), "a sound disk flushes");
@@ -45,7 +45,7 @@ impl World {
             self.exchange(peer);
         }
 
-        self.revert_owner(snapshot);
+        self.revert_owner(saved_state);
         if self.owner.image() == self.guest.current {
             return;
         }
@@ -71,12 +71,12 @@ impl World {
 
     /// Reverts the owner's device to `snapshot` and opens its copy again, unless the snapshot is of another
     /// copy. Returns whether it has done so.
-    pub(super) fn revert_owner(&mut self, snapshot: &Snapshot) -> bool {
-        if snapshot.copy != self.owner.copy() {
+    pub(super) fn revert_owner(&mut self, saved_state: &SavedState) -> bool {
+        if saved_state.copy != self.owner.copy() {
             return false;
         }
         self.streams = [None, None];
-        self.owner.disk.restore(snapshot.files.clone());
+        self.owner.disk.restore(saved_state.files.clone());
         self.owner.restart(false, |_| Ok(()));
         true
     }

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use tidewater_rig::{DeviceSnapshot, Disk, Node, Role, StandbyMode, StandbyState, wait_for};
+use tidewater_rig::{Disk, Node, Role, SavedDevice, StandbyMode, StandbyState, wait_for};
 
 use super::{Nemesis, outage::Outage, rollback::WITNESS_TIME_MS};
 use crate::{
@@ -28,7 +28,7 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What happens to the machine's storage.
 enum Loss {
-    Reverted(DeviceSnapshot),
+    Reverted(SavedDevice),
     Emptied,
 }
 
@@ -43,21 +43,21 @@ impl Loss {
 
 impl<'a> Nemesis<'a> {
     /// Takes a snapshot for a later round to go back to, so that other faults come in between.
-    pub(super) fn keep_machine_snapshot(&self, random: &mut Rng) -> Result<()> {
-        let mut kept = self.machine_snapshot.lock();
+    pub(super) fn keep_saved_machine(&self, random: &mut Rng) -> Result<()> {
+        let mut kept = self.saved_machine.lock();
         if kept.is_none() && self.wants(FaultKind::MachineRolledBack) {
             let node = self.any_machine(random);
-            *kept = Some((node, node.snapshot_device()?));
+            *kept = Some((node, node.save_device()?));
         }
         Ok(())
     }
 
     pub(super) fn roll_back_machine(&self, random: &mut Rng) -> Result<Aftermath> {
-        self.keep_machine_snapshot(random)?;
-        let kept = self.machine_snapshot.lock().take();
-        let (node, snapshot) = kept.context("a snapshot has just been taken")?;
+        self.keep_saved_machine(random)?;
+        let kept = self.saved_machine.lock().take();
+        let (node, saved_state) = kept.context("a state has just been saved")?;
         sleep_ms(random.u64(..3000));
-        self.lose_storage(node, &Loss::Reverted(snapshot), random)
+        self.lose_storage(node, &Loss::Reverted(saved_state), random)
     }
 
     pub(super) fn empty_machine(&self, random: &mut Rng) -> Result<Aftermath> {
@@ -98,7 +98,7 @@ impl<'a> Nemesis<'a> {
         self.revive_machine(node)?;
         let start = self.harness.now();
         match loss {
-            Loss::Reverted(snapshot) => node.roll_back_device(snapshot)?,
+            Loss::Reverted(saved_state) => node.roll_back_device(saved_state)?,
             Loss::Emptied => node.erase_device()?,
         }
         let off_since = self.harness.now();

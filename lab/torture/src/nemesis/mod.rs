@@ -28,7 +28,7 @@ use std::{
 use anyhow::Result;
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tidewater_rig::{Cluster, DeviceSnapshot, Node, Role, Snapshot};
+use tidewater_rig::{Cluster, Node, Role, SavedDevice, SavedState};
 
 use crate::{
     harness::{Aftermath, Harness, sleep_ms},
@@ -56,9 +56,9 @@ pub(crate) struct Nemesis<'a> {
     /// Copies of agents' directories, each taken while its agent was down. Its disks get a new
     /// epoch before any later write, so the registry can tell that going back to the copy is a
     /// rollback.
-    snapshots: Mutex<HashMap<&'a str, Snapshot>>,
+    saved_states: Mutex<HashMap<&'a str, SavedState>>,
     /// A snapshot of one machine's devices, taken since the last loss of any storage.
-    machine_snapshot: Mutex<Option<(&'a Node, DeviceSnapshot)>>,
+    saved_machine: Mutex<Option<(&'a Node, SavedDevice)>>,
     /// The disk of each bit that has been flipped, and the offset of its block.
     flipped: Mutex<Vec<(String, u64)>>,
 }
@@ -154,8 +154,8 @@ impl<'a> Nemesis<'a> {
             first_binary: cluster.node("controller-0").installed(),
             victims: Mutex::default(),
             network: Mutex::default(),
-            snapshots: Mutex::default(),
-            machine_snapshot: Mutex::default(),
+            saved_states: Mutex::default(),
+            saved_machine: Mutex::default(),
             flipped: Mutex::default(),
         }
     }
@@ -179,7 +179,7 @@ impl<'a> Nemesis<'a> {
         self.log(&format!("{round:?} begins"))?;
         let aftermath = match round {
             Round::Storm => self
-                .keep_machine_snapshot(random)
+                .keep_saved_machine(random)
                 .and_then(|()| self.storm(random)),
             Round::StallHandoffs => self.stall_handoffs(random),
             Round::HangReplica => self.hang_replica(random),
@@ -199,7 +199,7 @@ impl<'a> Nemesis<'a> {
         self.log(&format!("{round:?} leaves {aftermath:?}"))?;
         if aftermath.may_need_operator {
             // Going back to before this loss would undo its settlement, and so make two at a time.
-            *self.machine_snapshot.lock() = None;
+            *self.saved_machine.lock() = None;
         }
         Ok(aftermath)
     }

@@ -54,7 +54,7 @@ impl<'a> Nemesis<'a> {
             node.install(binary);
         }
         // Only the lost registry could have told that these snapshots are old.
-        self.snapshots.lock().clear();
+        self.saved_states.lock().clear();
         self.end_outage(first_outage)?;
         sleep_ms(random.u64(2000..6000));
         self.end_outage(late)?;

@@ -68,7 +68,7 @@ impl<'a> Nemesis<'a> {
 
         let is_prepared = submit(&unwitnessed, &flush) && submit(&witnessed, &write);
         sleep_ms(random.u64(..2500));
-        let snapshot = node.snapshot_device()?;
+        let saved_state = node.save_device()?;
         let is_flushed =
             (are_guests_idle || submit(&witnessed, &write)) && submit(&witnessed, &flush);
         if !is_prepared || !is_flushed || !self.owns_no_others(node, &disks) {
@@ -84,9 +84,9 @@ impl<'a> Nemesis<'a> {
         };
         self.revive(node)?;
         let start = self.harness.now();
-        node.roll_back_device(&snapshot)?;
+        node.roll_back_device(&saved_state)?;
         let off_since = self.harness.now();
-        self.snapshots.lock().remove(node.name());
+        self.saved_states.lock().remove(node.name());
         let peers: BTreeSet<_> = disks.iter().flat_map(|disk| &disk.peers).collect();
         let delay = |peer: &String| self.delay_peer(self.cluster.node(peer), random);
         let late_peers: Vec<_> = peers.into_iter().map(delay).collect::<Result<_>>()?;

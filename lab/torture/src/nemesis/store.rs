@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
-use tidewater_rig::{Node, Role, Snapshot, wait_until};
+use tidewater_rig::{Node, Role, SavedState, wait_until};
 
 use super::Nemesis;
 use crate::{
@@ -21,10 +21,10 @@ impl<'a> Nemesis<'a> {
     /// The registry forgets nothing, so this excuses nothing.
     pub(super) fn lose_etcd_member(&self, kind: FaultKind, random: &mut Rng) -> Result<Aftermath> {
         let [member, ..] = self.shuffled_members(random);
-        let snapshot = snapshot_for(member, kind)?;
+        let saved_state = saved_state_for(member, kind)?;
         sleep_ms(random.u64(..3000));
         let start = self.harness.now();
-        take_back(member, snapshot.as_ref())?;
+        take_back(member, saved_state.as_ref())?;
         // The others need this long to elect a leader, if the member was theirs.
         sleep_ms(random.u64(2500..4000));
         member.start()?;
@@ -42,7 +42,7 @@ impl<'a> Nemesis<'a> {
         random: &mut Rng,
     ) -> Result<Aftermath> {
         let [old, lagging, third] = self.shuffled_members(random);
-        let snapshot = snapshot_for(old, kind)?;
+        let saved_state = saved_state_for(old, kind)?;
         let lag = self.begin_outage(lagging, FaultKind::Kill, random)?;
         let outages = [
             (FaultKind::Partition, 3),
@@ -63,7 +63,7 @@ impl<'a> Nemesis<'a> {
         self.read_registry(&self.harness.cli)?;
         let start = self.harness.now();
         third.kill();
-        take_back(old, snapshot.as_ref())?;
+        take_back(old, saved_state.as_ref())?;
         self.cluster.heal()?;
         self.end_outage(first_outage)?;
         let late = self.delay_peer(late, random)?;
@@ -160,16 +160,19 @@ impl<'a> Nemesis<'a> {
 }
 
 /// Copies a member's files, unless it is going to be emptied.
-fn snapshot_for(member: &Node, kind: FaultKind) -> Result<Option<Snapshot>> {
+fn saved_state_for(member: &Node, kind: FaultKind) -> Result<Option<SavedState>> {
     if kind == FaultKind::EtcdMemberEmptied {
         return Ok(None);
     }
     member.pause()?;
-    let snapshot = member.snapshot();
+    let saved_state = member.save_state();
     member.resume()?;
-    snapshot.map(Some)
+    saved_state.map(Some)
 }
 
-fn take_back(member: &Node, snapshot: Option<&Snapshot>) -> Result<()> {
-    snapshot.map_or_else(|| member.wipe(), |snapshot| member.roll_back(snapshot))
+fn take_back(member: &Node, saved_state: Option<&SavedState>) -> Result<()> {
+    saved_state.map_or_else(
+        || member.wipe(),
+        |saved_state| member.roll_back(saved_state),
+    )
 }

@@ -4,7 +4,7 @@ use std::{thread, time::Duration};
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
-use tidewater_rig::{Node, Role, Snapshot, wait_until};
+use tidewater_rig::{Node, Role, SavedState, wait_until};
 
 use super::{Nemesis, weighted};
 use crate::{
@@ -33,7 +33,7 @@ const WEIGHTS: [(FaultKind, usize, usize); 14] = [
 /// The loss of one agent's data directory in the middle of a storm.
 enum Destruction<'a> {
     Empty,
-    RollBack(&'a Node, Snapshot),
+    RollBack(&'a Node, SavedState),
 }
 
 impl<'a> Nemesis<'a> {
@@ -175,8 +175,8 @@ impl<'a> Nemesis<'a> {
         outage.detail += note;
         sleep_ms(hold_ms);
         if ends_an_agent && self.wants(FaultKind::RolledBack) && random.u8(..3) == 0 {
-            let snapshot = node.snapshot()?;
-            self.snapshots.lock().insert(node.name(), snapshot);
+            let saved_state = node.save_state()?;
+            self.saved_states.lock().insert(node.name(), saved_state);
         }
         self.end_outage(outage)
     }
@@ -246,8 +246,8 @@ impl<'a> Nemesis<'a> {
             return None;
         }
         let node = self.any_agent(random);
-        match self.snapshots.lock().remove(node.name()) {
-            Some(snapshot) => Some(Destruction::RollBack(node, snapshot)),
+        match self.saved_states.lock().remove(node.name()) {
+            Some(saved_state) => Some(Destruction::RollBack(node, saved_state)),
             None => self.wants(FaultKind::Emptied).then_some(Destruction::Empty),
         }
     }
@@ -272,13 +272,13 @@ impl<'a> Nemesis<'a> {
         self.revive(node)?;
         let start = self.harness.now();
         let kind = match &destruction {
-            Destruction::RollBack(_, snapshot) => {
-                node.roll_back(snapshot).map(|()| FaultKind::RolledBack)
+            Destruction::RollBack(_, saved_state) => {
+                node.roll_back(saved_state).map(|()| FaultKind::RolledBack)
             }
             Destruction::Empty => node.wipe().map(|()| FaultKind::Emptied),
         }?;
         // A snapshot from before this would bring back, unwitnessed, what has just been lost.
-        self.snapshots.lock().remove(node.name());
+        self.saved_states.lock().remove(node.name());
         sleep_ms(random.u64(..2000));
         node.start()?;
         let detail = aim

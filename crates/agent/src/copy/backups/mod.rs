@@ -1,28 +1,28 @@
 //! Takes the instants of backups, and keeps them for their exports.
 //!
 //! The disk's owner leads ([`owner`]), because it keeps the change records. It has its standby take the
-//! snapshot if that can be done within a few seconds ([`snapshots`]), and otherwise takes one itself.
+//! frozen view if that can be done within a few seconds ([`frozen_views`]), and otherwise takes one itself.
 //! `tidewater_volume::Volume::begin_change_record` and its module say why the steps are in their order.
 //! A sync standby is also given change records of its own ([`sharing`]).
 //!
-//! A snapshot lives only in this process. If the agent restarts or the copy is closed, the backup has been
+//! A frozen view lives only in this process. If the agent restarts or the copy is closed, the backup has been
 //! given up, and its export is refused. The change records are not affected.
 
 mod exchange;
+mod frozen_views;
 mod owner;
 mod sharing;
-mod snapshots;
 
 use std::io;
 use std::sync::Arc;
 
 use tidewater_ownership::{Backup, BackupId, DiskName};
-use tidewater_volume::{ChangedBlocks, SnapshotReader, unblock};
+use tidewater_volume::{ChangedBlocks, FrozenView, unblock};
 
+pub(crate) use self::frozen_views::export_for_owner;
 pub(crate) use self::owner::begin_backup;
 pub(super) use self::sharing::keep_shared;
 pub(crate) use self::sharing::take_change_record;
-pub(crate) use self::snapshots::export_for_owner;
 use super::handle::LocalCopy;
 use super::open_backups::OpenBackup;
 use crate::context::CachedRecord;
@@ -47,7 +47,7 @@ impl LocalCopy {
     pub(crate) fn open_backup(&self, id: BackupId) -> Result<Arc<OpenBackup>, BackupError> {
         let open = self.backups.0.lock().get(&id).cloned();
         let open = open.ok_or(BackupError::Gone)?;
-        match open.snapshot.failure() {
+        match open.frozen_view.failure() {
             Some(why) => Err(BackupError::GivenUp(why.to_owned())),
             None => Ok(open),
         }
@@ -55,7 +55,7 @@ impl LocalCopy {
 
     /// Whether this copy exports any backup that it has not given up.
     pub(super) fn exports_backup(&self) -> bool {
-        (self.backups.0.lock().values()).any(|open| open.snapshot.failure().is_none())
+        (self.backups.0.lock().values()).any(|open| open.frozen_view.failure().is_none())
     }
 
     /// Closes the export of backup `id`, if this copy has it, and frees its space.
@@ -65,7 +65,7 @@ impl LocalCopy {
         };
         let volume = Arc::clone(&self.volume);
         let closed = unblock(move || {
-            open.snapshot.disconnect("the backup has been ended");
+            open.frozen_view.disconnect("the backup has been ended");
             volume.stop_tracking_if_unused()
         });
         if let Err(error) = closed.await {
@@ -74,16 +74,19 @@ impl LocalCopy {
         self.backups.0.lock().remove(&id);
     }
 
-    /// Exports `snapshot` for as long as the disk's record wants `backup` from this copy.
+    /// Exports `frozen_view` for as long as the disk's record wants `backup` from this copy.
     fn export_backup(
         self: &Arc<Self>,
         backup: &Backup,
-        snapshot: Arc<SnapshotReader>,
+        frozen_view: Arc<FrozenView>,
         changes: ChangedBlocks,
     ) {
         let (id, copy) = (backup.id, Arc::clone(self));
         let changes = backup.since.clone().map(|since| (since, changes));
-        let open = Arc::new(OpenBackup { snapshot, changes });
+        let open = Arc::new(OpenBackup {
+            frozen_view,
+            changes,
+        });
         // Clients must never see two instants under one id.
         self.backups.0.lock().entry(id).or_insert(open);
         self.context.runtime.spawn(async move {
@@ -93,7 +96,7 @@ impl LocalCopy {
             };
             let mut records = copy.record_cache.subscribe();
             let unwanted = async { records.wait_for(is_unwanted).await.is_ok() };
-            // Closing the copy disconnects its snapshots.
+            // Closing the copy disconnects its frozen views.
             if copy.stopped.run_until_cancelled(unwanted).await.is_some() {
                 copy.close_backup(id).await;
             }

@@ -13,7 +13,7 @@ use tidewater_volume::{
 use tokio::time::timeout;
 
 use super::BackupError;
-use super::snapshots::StandbySnapshot;
+use super::frozen_views::StandbyView;
 use crate::copy::handle::LocalCopy;
 
 /// How long an owner may take to learn of a backup and to be serving. It is a judgement, which allows for
@@ -27,7 +27,7 @@ pub(super) struct Begun {
     /// A record that lists the backup.
     pub record: Arc<DiskRecord>,
     pub backup: Backup,
-    /// The snapshot must be at this position or later.
+    /// The frozen view must be at this position or later.
     pub position: Position,
 }
 
@@ -45,9 +45,9 @@ pub(crate) async fn begin_backup(
 ) -> Result<Vec<BackupExport>, BackupError> {
     let disks = try_join_all(owners.into_iter().map(|copy| Begun::start(copy, id))).await?;
     if can_use_standbys(&disks) {
-        match StandbySnapshot::open_all(&disks).await {
-            Ok(snapshots) => {
-                let exports = disks.iter().zip(snapshots);
+        match StandbyView::open_all(&disks).await {
+            Ok(frozen_views) => {
+                let exports = disks.iter().zip(frozen_views);
                 return try_join_all(exports.map(|(disk, it)| disk.export_from_standby(it))).await;
             }
             Err(error) => tracing::warn!(%error, "a backup comes from the owner instead"),
@@ -73,11 +73,11 @@ async fn export_from_owners(disks: &[Begun]) -> Result<Vec<BackupExport>, Backup
     let volumes = Vec::from_iter(disks.iter().map(|disk| Arc::clone(&disk.copy.volume)));
     let limits = disks.iter().map(|disk| disk.backup.pinned_bytes_max);
     let pinned_bytes_max = limits.min().unwrap_or_default();
-    let snapshots = unblock(move || Volume::open_owner_snapshots(&volumes, pinned_bytes_max));
+    let frozen_views = unblock(move || Volume::open_owner_views(&volumes, pinned_bytes_max));
     let mut exports = Vec::new();
-    for (disk, snapshot) in disks.iter().zip(snapshots.await?) {
-        let changes = disk.confirm(snapshot.size_bytes()).await?;
-        let blocks = ChangedBlocks::new(snapshot.size_bytes());
+    for (disk, frozen_view) in disks.iter().zip(frozen_views.await?) {
+        let changes = disk.confirm(frozen_view.size_bytes()).await?;
+        let blocks = ChangedBlocks::new(frozen_view.size_bytes());
         let are_known = changes.are_known;
         let blocks = unblock(move || {
             changes.parts.iter().for_each(|part| blocks.add(part));
@@ -88,7 +88,7 @@ async fn export_from_owners(disks: &[Begun]) -> Result<Vec<BackupExport>, Backup
             exporter: disk.record.owner.clone(),
             changed_bytes: are_known.then(|| blocks.len_bytes()),
         });
-        disk.copy.export_backup(&disk.backup, snapshot, blocks);
+        disk.copy.export_backup(&disk.backup, frozen_view, blocks);
     }
     Ok(exports)
 }
@@ -136,17 +136,17 @@ impl Begun {
 
     async fn export_from_standby(
         &self,
-        mut snapshot: StandbySnapshot,
+        mut frozen_view: StandbyView,
     ) -> Result<BackupExport, BackupError> {
-        let changes = self.confirm(snapshot.size_bytes()).await?;
-        let changed_bytes = snapshot.export(&changes.parts).await?;
+        let changes = self.confirm(frozen_view.size_bytes()).await?;
+        let changed_bytes = frozen_view.export(&changes.parts).await?;
         Ok(BackupExport {
-            exporter: snapshot.standby,
+            exporter: frozen_view.standby,
             changed_bytes: changes.are_known.then_some(changed_bytes),
         })
     }
 
-    /// Confirms the backup's change record, and returns the changes since its base. The snapshot, which
+    /// Confirms the backup's change record, and returns the changes since its base. The frozen view, which
     /// has `size_bytes`, must be open.
     async fn confirm(&self, size_bytes: u64) -> Result<Changes, BackupError> {
         let (volume, id) = (Arc::clone(&self.copy.volume), self.backup.id);

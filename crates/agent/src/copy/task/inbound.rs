@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{Epoch, Event};
 use tidewater_transport::Connection;
-use tidewater_volume::{LentSalvage, SnapshotReader, unblock};
+use tidewater_volume::{FrozenView, LentSalvage, unblock};
 use tokio_util::sync::CancellationToken;
 
 use super::CopyTask;
@@ -12,7 +12,7 @@ use super::standby::is_current;
 use crate::copy::command::Refused;
 use crate::copy::error::CopyError;
 use crate::copy::inbound::{ArrivedCutover, Receiver};
-use crate::export::snapshot::SalvagedSnapshot;
+use crate::export::frozen_view::SalvagedView;
 use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{OwnerHistory, PeerResponse, send_response};
 use crate::peer::socket_route::overhead;
@@ -108,8 +108,8 @@ impl CopyTask {
         epoch: Epoch,
         connection: Box<Connection>,
     ) -> Result<(), Refused> {
-        let snapshot = match self.snapshot_last_point(epoch).await {
-            Ok(snapshot) => snapshot,
+        let frozen_view = match self.freeze_last_point(epoch).await {
+            Ok(frozen_view) => frozen_view,
             Err(error) => {
                 let response = Box::new(PeerResponse::Refused(error.to_string()));
                 return Err(Refused {
@@ -119,21 +119,21 @@ impl CopyTask {
             }
         };
         // The new copy gets no tail, so its position must cover every flush.
-        let mut point = snapshot.point();
+        let mut point = frozen_view.point();
         point.position = (self.copy.volume.replica().doubtful_tail()).unwrap_or(point.position);
         let offer = PeerResponse::Fetch {
             point,
-            size_bytes: snapshot.size_bytes(),
+            size_bytes: frozen_view.size_bytes(),
         };
         let revoked = self.copy.context.security.revoked(connection.peer());
         let context = &self.copy.context;
         let record = self.copy.record_cache.record();
         let owner = record.as_ref().map_or(context.name(), |it| &it.owner.host);
         let pacer = Pacer::new(context, owner, overhead(&connection));
-        let salvage = LentSalvage::new(Arc::clone(&self.copy.volume), snapshot);
+        let salvage = LentSalvage::new(Arc::clone(&self.copy.volume), frozen_view);
         let serve = async move |mut connection, stop: CancellationToken, _in_use| {
             send_response(&mut connection, &offer).await?;
-            let device = PacedReads::new(SalvagedSnapshot(salvage.into()), pacer);
+            let device = PacedReads::new(SalvagedView(salvage.into()), pacer);
             let served = tidewater_nbd::transmit(connection, &device, revoked);
             stop.run_until_cancelled(served).await.unwrap_or(Ok(()))
         };
@@ -143,10 +143,7 @@ impl CopyTask {
     }
 
     /// Fences `epoch`, and opens a reader of the last point of that epoch.
-    async fn snapshot_last_point(
-        &mut self,
-        epoch: Epoch,
-    ) -> Result<Arc<SnapshotReader>, CopyError> {
+    async fn freeze_last_point(&mut self, epoch: Epoch) -> Result<Arc<FrozenView>, CopyError> {
         self.raise(Event::Connected(epoch.next())).await;
         let is_fenced = self.machine.ownership().accepts_stream(epoch.next());
         if !is_fenced || self.copy.stopped.is_cancelled() || !is_current(&self.copy) {
@@ -154,7 +151,7 @@ impl CopyTask {
         }
         self.inbound.end().await;
         let volume = Arc::clone(&self.copy.volume);
-        unblock(move || volume.replica().open_snapshot(0))
+        unblock(move || volume.replica().open_frozen_view(0))
             .await?
             .ok_or(CopyError::PointNotCurrent)
     }

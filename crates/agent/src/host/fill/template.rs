@@ -196,7 +196,7 @@ impl Frozen {
 impl Source for Frozen {
     fn size_bytes(&self) -> u64 {
         match self {
-            Self::Local { frozen, .. } => frozen.snapshot.size_bytes(),
+            Self::Local { frozen, .. } => frozen.frozen_view.size_bytes(),
             Self::Remote { size_bytes, .. } => *size_bytes,
         }
     }
@@ -226,9 +226,9 @@ impl Source for Frozen {
         if !can_share.get() || !is_aligned {
             return Ok(false);
         }
-        let (image, snapshot) = (Arc::clone(image), Arc::clone(&frozen.snapshot));
+        let (image, frozen_view) = (Arc::clone(image), Arc::clone(&frozen.frozen_view));
         // A failure that is not about sharing comes up again when the bytes are copied.
-        let share = move || match image.share(&snapshot, bytes.clone()) {
+        let share = move || match image.share(&frozen_view, bytes.clone()) {
             Ok(()) => {
                 crash::point("while-filling");
                 Ok(true)

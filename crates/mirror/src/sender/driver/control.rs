@@ -284,7 +284,7 @@ impl<'a> ControlLoop<'a> {
         self.apply_backpressure(outbound, &allowance);
         budget.set_queued(outbound.has_blocks_to_copy());
         self.publish(outbound, now);
-        self.note_snapshot_failure(outbound);
+        self.note_view_failure(outbound);
         if outbound.taken_frames() > taken_frames {
             self.own_frames = outbound.taken_frames();
         }
@@ -446,10 +446,10 @@ impl<'a> ControlLoop<'a> {
         mirror.volume.backpressure().set_limit(mirror.peer, limit);
     }
 
-    fn note_snapshot_failure(&self, outbound: &mut Outbound) {
-        if let Some(why) = outbound.take_snapshot_failure() {
+    fn note_view_failure(&self, outbound: &mut Outbound) {
+        if let Some(why) = outbound.take_view_failure() {
             self.stream.mirror.stats.lock().obstacle = Some(format!(
-                "its guest writes faster than the link carries, and the owner cannot keep a snapshot \
+                "its guest writes faster than the link carries, and the owner cannot keep a frozen view \
                  to send instead: {why}"
             ));
         }
@@ -540,7 +540,7 @@ impl Drop for ControlLoop<'_> {
     fn drop(&mut self) {
         let mirror = self.stream.mirror;
         mirror.volume.backpressure().set_limit(mirror.peer, None);
-        self.note_snapshot_failure(&mut self.stream.line.outbound());
+        self.note_view_failure(&mut self.stream.line.outbound());
         Buffer::free_spare();
         free_spare_encoders();
         *mirror.idle_state.lock() = None;

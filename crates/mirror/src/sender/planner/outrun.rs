@@ -2,7 +2,7 @@
 //!
 //! A catch-up ends by itself unless the mirror queue overflows during it. A standby whose queue does is
 //! *outrun*. Its stream stops mirroring, finishes any first pass, and then sends one instant of the disk
-//! after another from a snapshot. Each of those is finite, and ends in a recovery point. The stream
+//! after another from a frozen view. Each of those is finite, and ends in a recovery point. The stream
 //! mirrors again once an instant leaves much less to send than it found.
 //!
 //! A sync standby must do better than that, and may slow its guest instead. It does so from the end of its
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_ownership::{Epoch, Position};
-use tidewater_volume::{Backlog, SnapshotReader, WriteOp};
+use tidewater_volume::{Backlog, FrozenView, WriteOp};
 
 use super::in_flight::AckAction;
 use super::sync_wait::CONFIRMATION_TIMEOUT;
@@ -40,7 +40,7 @@ pub(super) struct Pace {
 /// The instant that has been requested from the backlog.
 #[derive(Debug)]
 struct Sending {
-    snapshot: Arc<SnapshotReader>,
+    frozen_view: Arc<FrozenView>,
     /// It has every write that was acknowledged to the guest before this time.
     as_of: Instant,
     /// The owner's epoch at the time of the request.
@@ -49,9 +49,9 @@ struct Sending {
 }
 
 impl Sending {
-    /// Returns why the snapshot was given up, unless the guest's own trim did that.
+    /// Returns why the frozen view was given up, unless the guest's own trim did that.
     fn fault(&self) -> Option<&str> {
-        (self.snapshot.failure()).filter(|_| !self.snapshot.was_trimmed())
+        (self.frozen_view.failure()).filter(|_| !self.frozen_view.was_trimmed())
     }
 }
 
@@ -77,7 +77,7 @@ impl Outbound {
     }
 
     /// Returns why an instant could not be sent, if that has happened since the last call.
-    pub fn take_snapshot_failure(&mut self) -> Option<String> {
+    pub fn take_view_failure(&mut self) -> Option<String> {
         let pace = &mut self.standby.as_mut()?.pace;
         let present = pace.sending.as_ref().and_then(Sending::fault);
         pace.failure.take().or(present.map(str::to_owned))
@@ -110,7 +110,8 @@ impl Outbound {
         }
         let has_overflowed = pace.was_mirroring && !backlog.is_mirroring();
         pace.is_outrun |= has_overflowed && standby.is_catching_up;
-        let has_failed = (pace.sending.as_ref()).is_some_and(|it| it.snapshot.failure().is_some());
+        let has_failed =
+            (pace.sending.as_ref()).is_some_and(|it| it.frozen_view.failure().is_some());
         let fault = pace.sending.as_ref().and_then(Sending::fault);
         pace.failure = fault.map(str::to_owned).or(pace.failure.take());
         if must_mirror || has_failed || !backlog.has_blocks_to_copy() {
@@ -178,9 +179,9 @@ impl Outbound {
         }
         let found_bytes = backlog.dirty_bytes();
         match self.tracker.request_instant(&self.peer_tracker, backlog) {
-            Ok(snapshot) => {
+            Ok(frozen_view) => {
                 pace.sending = Some(Sending {
-                    snapshot,
+                    frozen_view,
                     as_of,
                     epoch,
                     found_bytes,
@@ -207,7 +208,7 @@ impl Outbound {
 
     /// Plans the recovery point of the instant, if all its blocks have been planned.
     ///
-    /// If the snapshot fails to read one of them, the stream ends before the point is sent.
+    /// If the frozen view fails to read one of them, the stream ends before the point is sent.
     pub(super) fn end_instant(
         &mut self,
         backlog: &mut Backlog,

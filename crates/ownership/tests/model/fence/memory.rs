@@ -62,7 +62,7 @@ pub(super) enum Weakness {
     /// A handover names only the holder's run.
     UnnamedSuccessor,
     /// Memory is saved from a guest that runs on.
-    MemorySnapshot,
+    SaveMemory,
     /// The owner serves a run before it has stored that.
     UnstoredRun,
     /// The owner tells a restored registry only what it enforces, and not what it is about to.
@@ -461,7 +461,7 @@ impl World {
             }
             Step::Save(id) => {
                 self.saved = Some((self.guest(id).stamp?, self.guest(id).cache));
-                if !search.has(Weakness::MemorySnapshot) {
+                if !search.has(Weakness::SaveMemory) {
                     self.exit(search, id)?;
                 }
             }

@@ -110,7 +110,7 @@ fn each_rule_about_runs_and_handovers_is_needed() {
         Weakness::HandoverAtFirstRequest,
         Weakness::UnnamedSource,
         Weakness::UnnamedSuccessor,
-        Weakness::MemorySnapshot,
+        Weakness::SaveMemory,
     ] {
         println!("{weakness:?}");
         let weakness = Some(weakness);

@@ -8,8 +8,8 @@ use tidewater_ownership::{Cut, CutId, Validity};
 
 use super::{Folder, Replica, StagingArea};
 use crate::error::VolumeError;
+use crate::replica::frozen_view::FrozenView;
 use crate::replica::log::{Segment, StandbyLog};
-use crate::replica::snapshot::SnapshotReader;
 
 impl Replica {
     /// Records that the stream so far equals the disk at `cut`. The cut can be pinned once a durable
@@ -56,12 +56,12 @@ impl Replica {
         self.with_pins(|folder, _| folder.pins.retain(wanted))
     }
 
-    /// Like [`Replica::open_snapshot`], for `cut`. Returns `None` unless that is pinned.
+    /// Like [`Replica::open_frozen_view`], for `cut`. Returns `None` unless that is pinned.
     pub(in crate::replica) fn open_cut(
         &self,
         cut: CutId,
         pinned_bytes_max: u64,
-    ) -> io::Result<Option<Arc<SnapshotReader>>> {
+    ) -> io::Result<Option<Arc<FrozenView>>> {
         // The undo files of a copy that was rolled back may not fit its image.
         if self.state.get().epochs.validity == Validity::Quarantined {
             return Ok(None);

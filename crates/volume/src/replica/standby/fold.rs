@@ -7,8 +7,8 @@ use parking_lot::MutexGuard;
 
 use super::{Folder, Inner, Replica, StagingArea};
 use crate::crash;
+use crate::replica::frozen_view::FrozenView;
 use crate::replica::log::{Segment, StandbyLog};
-use crate::replica::snapshot::SnapshotReader;
 use crate::units::{BlockRange, ByteRange, overlap};
 
 impl Replica {
@@ -70,7 +70,7 @@ impl Replica {
 
     /// Opens a reader of the newest recovery point, if there is one. The reader is disconnected
     /// once more than `pinned_bytes_max` of old data would have to be kept for it.
-    pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<SnapshotReader>>> {
+    pub fn open_frozen_view(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<FrozenView>>> {
         let folder = &mut *self.folder.lock();
         let mut inner = self.inner.lock();
         self.prepare_for_reader(folder, &mut inner)?;
@@ -86,7 +86,7 @@ impl Replica {
             return Ok(None);
         };
         (folder.image)
-            .open_snapshot(&self.directory, point, pinned_bytes_max)
+            .open_frozen_view(&self.directory, point, pinned_bytes_max)
             .map(Some)
     }
 

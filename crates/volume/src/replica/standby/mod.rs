@@ -27,10 +27,10 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{CopyId, Cut, Epoch, Position};
 
 use super::change_log::ChangeLog;
+use super::frozen_view::CopyOnWriteImage;
 use super::log::{Segment, StandbyLog};
 use super::patience::Patience;
 use super::pins::{PinnedCuts, Pins};
-use super::snapshot::CopyOnWriteImage;
 use super::spill::{SPILL_FILES, Spill};
 use super::tail::TAIL_FILE;
 use crate::crash;
@@ -111,7 +111,7 @@ struct Folder {
     /// The log's segment that was last being folded. Having it here saves waiting for `inner`,
     /// which a busy stream holds nearly all the time.
     segment: Option<Arc<Segment>>,
-    /// Set once a guest or another copy may write to the image, so that no snapshot can be opened.
+    /// Set once a guest or another copy may write to the image, so that no frozen view can be opened.
     is_given_up: bool,
     /// Whether the stream has announced a promotion. Folding then does not stop at a pin, so that little
     /// is left for the guest's pause.
@@ -486,7 +486,7 @@ impl Replica {
         })
     }
 
-    /// Disconnects every snapshot reader, and refuses new ones.
+    /// Disconnects every frozen view, and refuses new ones.
     pub(crate) fn disconnect_readers(&self) {
         let folder = &mut *self.folder.lock();
         folder
@@ -497,7 +497,7 @@ impl Replica {
     }
 
     /// Prepares the image to be written by a guest. This waits for a write that was admitted before
-    /// the copy won its epoch, disconnects the snapshot readers, and drops an unfinished catch-up.
+    /// the copy won its epoch, disconnects the frozen views, and drops an unfinished catch-up.
     /// The pins are discarded, unless the copy `keeps_pins`.
     pub(crate) fn become_owner(&self, keeps_pins: bool) -> io::Result<()> {
         self.disconnect_readers();

@@ -9,8 +9,8 @@ use tidewater_ownership::{Position, Sequence, Validity};
 
 use super::{Points, Replica, StagingArea};
 use crate::error::VolumeError;
+use crate::replica::frozen_view::FrozenView;
 use crate::replica::log::StandbyLog;
-use crate::replica::snapshot::SnapshotReader;
 use crate::replica::tail::{Seal, TAIL_FILE, Tail};
 use crate::state::{RecoveryPoint, Staging};
 use crate::storage::is_corrupt;
@@ -149,7 +149,7 @@ impl Replica {
     }
 
     /// Opens a reader of the doubtful tail, if that has all the writes which an owner at `position` lacks.
-    pub fn open_tail(&self, position: Position) -> io::Result<Option<(Arc<SnapshotReader>, Tail)>> {
+    pub fn open_tail(&self, position: Position) -> io::Result<Option<(Arc<FrozenView>, Tail)>> {
         let is_wanted = self
             .doubtful_tail()
             .is_some_and(|tail| position.lacks_tail(tail))
@@ -158,7 +158,7 @@ impl Replica {
         if !is_wanted || self.state.get().epochs.validity == Validity::Quarantined {
             return Ok(None);
         }
-        Ok(self.open_snapshot(0)?.zip(Some(self.tail()?)))
+        Ok(self.open_frozen_view(0)?.zip(Some(self.tail()?)))
     }
 
     /// Moves the tail to its file, so that `log` may go. All recovery points must be durable.

@@ -43,7 +43,7 @@ impl Backlog {
         self.additions.as_ptr() == Arc::as_ptr(additions)
     }
 
-    /// Like [`Backlog::snapshot_part`], together with the `additions`, which are emptied.
+    /// Like [`Backlog::summary_part`], together with the `additions`, which are emptied.
     pub(in crate::tracking) fn part_with(
         &self,
         additions: &Additions,

@@ -2,10 +2,10 @@
 //!
 //! Such a backlog is never empty, so its stream would never reach a recovery point. Instead the backlog
 //! is *frozen* between two batches. The blocks that are dirty then become *owed*, and are read from a
-//! snapshot. Later writes make their blocks dirty as usual, but those are left for the next instant. Once
+//! frozen view. Later writes make their blocks dirty as usual, but those are left for the next instant. Once
 //! every owed block has been taken, the stream so far equals the disk as it was when it was frozen.
 //!
-//! The snapshot saves only owed blocks that have yet to be read, so it never takes more space than the
+//! The frozen view saves only owed blocks that have yet to be read, so it never takes more space than the
 //! standby lacked. The change index treats an owed block like a dirty one. A large trim of owed blocks gives
 //! the instant up, because the guest would have to wait until all of them had been saved.
 //!
@@ -18,7 +18,7 @@ use std::sync::Arc;
 use tidewater_ownership::Cut;
 
 use super::{Backlog, Front};
-use crate::replica::SnapshotReader;
+use crate::replica::FrozenView;
 use crate::tracking::cut::PendingCut;
 use crate::units::{BlockBitmap, BlockRange};
 use crate::write_op::WriteOp;
@@ -26,7 +26,7 @@ use crate::write_op::WriteOp;
 /// The instant that a stream is sending, or is waiting to send.
 #[derive(Debug)]
 pub(super) struct Instant {
-    snapshot: Arc<SnapshotReader>,
+    frozen_view: Arc<FrozenView>,
     frozen: Option<Frozen>,
 }
 
@@ -48,7 +48,7 @@ impl Tail {
 #[derive(Debug)]
 struct Frozen {
     front: Front,
-    /// The snapshot shares this, and clears the blocks that have been read.
+    /// The frozen view shares this, and clears the blocks that have been read.
     owed: Arc<BlockBitmap>,
     /// What is left of the run of owed blocks that is being taken. It is empty once all have been.
     run: BlockRange,
@@ -75,15 +75,18 @@ impl Backlog {
     }
 
     /// Has the backlog frozen as soon as it is between two batches. No block may be taken until then.
-    pub(in crate::tracking) fn request_instant(&mut self, snapshot: Arc<SnapshotReader>) {
+    pub(in crate::tracking) fn request_instant(&mut self, frozen_view: Arc<FrozenView>) {
         assert!(self.may_request_instant(), "the stream is not ready");
         let frozen = None;
-        self.instant = Some(Instant { snapshot, frozen });
+        self.instant = Some(Instant {
+            frozen_view,
+            frozen,
+        });
         self.freeze_if_due();
     }
 
-    /// The tracker announces each batch here before it shows it to the snapshot and writes it. So while
-    /// none has been announced, the image is the instant, and the snapshot will see every later write.
+    /// The tracker announces each batch here before it shows it to the frozen view and writes it. So while
+    /// none has been announced, the image is the instant, and the frozen view will see every later write.
     pub(super) fn freeze_if_due(&mut self) {
         let is_between_batches =
             self.begun == self.applied.sequence && !self.has_copied_unrecorded_writes();
@@ -100,7 +103,7 @@ impl Backlog {
             let tail = cut.map(|cut| Tail { cut, writes, front });
             let none = BlockBitmap::new(self.blocks);
             let owed = Arc::new(std::mem::replace(&mut self.dirty, none));
-            instant.snapshot.begin_to_keep(Arc::clone(&owed));
+            instant.frozen_view.begin_to_keep(Arc::clone(&owed));
             let run = BlockRange::default();
             let mut frozen = Frozen {
                 front,
@@ -157,9 +160,9 @@ impl Backlog {
         }
     }
 
-    /// Returns the snapshot of the instant that has been requested, until [`Backlog::end_instant`].
-    pub fn snapshot(&self) -> Option<&Arc<SnapshotReader>> {
-        Some(&self.instant.as_ref()?.snapshot)
+    /// Returns the frozen view of the instant that has been requested, until [`Backlog::end_instant`].
+    pub fn frozen_view(&self) -> Option<&Arc<FrozenView>> {
+        Some(&self.instant.as_ref()?.frozen_view)
     }
 
     /// Returns how far the writes reach that the frozen instant has.

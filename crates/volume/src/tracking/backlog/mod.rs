@@ -159,7 +159,7 @@ pub struct Backlog {
     read: Sequence,
     /// How far the queued writes reach, while that is beyond `applied`.
     early: Option<Front>,
-    /// Present while blocks are sent from a snapshot. Nothing is mirrored meanwhile.
+    /// Present while blocks are sent from a frozen view. Nothing is mirrored meanwhile.
     instant: Option<Instant>,
     /// See [`Backlog::expect_cuts`].
     expects_cuts: bool,

@@ -62,7 +62,7 @@ impl Backlog {
 
     /// Returns about one log record's worth of the blocks at the start of `blocks` that the peer may
     /// lack, and removes the range that they stand for from `blocks`.
-    pub(crate) fn snapshot_part(&self, blocks: &mut BlockRange) -> PackedBlocks {
+    pub(crate) fn summary_part(&self, blocks: &mut BlockRange) -> PackedBlocks {
         self.pack_up_to(self.record_bytes(), blocks, Packer::for_speed())
     }
 

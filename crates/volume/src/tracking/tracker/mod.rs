@@ -7,11 +7,11 @@
 mod admission;
 mod applying;
 mod compaction;
+mod frozen_views;
 mod logging;
 mod peers;
 mod pipeline;
 mod settling;
-mod snapshots;
 mod start;
 mod task;
 
@@ -75,7 +75,7 @@ pub struct Tracker {
     log: Arc<tokio::sync::Mutex<Option<Log>>>,
     index: Arc<tokio::sync::Mutex<Index>>,
     /// Held while batches are written to the image, so that overlapping writes are never in flight
-    /// together. It has the snapshots for which each batch must save what it overwrites.
+    /// together. It has the frozen views for which each batch must save what it overwrites.
     applying: tokio::sync::Mutex<CopyOnWriteImage>,
     /// Whether `applying` may have readers. It spares the trims of most disks a wait for that lock.
     may_have_readers: std::sync::atomic::AtomicBool,

@@ -272,7 +272,7 @@ fn every_block_is_marked_after_the_owner_was_rolled_back() -> Result<()> {
         let ash = cluster.node("ash");
         disk.marked_since("never", "first")?;
         ash.kill();
-        let (old, old_content) = (ash.snapshot()?, disk.content());
+        let (old, old_content) = (ash.save_state()?, disk.content());
         ash.start()?;
         disk.change()?;
         disk.marked_since("first", "second")?;

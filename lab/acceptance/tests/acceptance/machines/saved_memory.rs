@@ -47,7 +47,7 @@ fn it_is_not_resumed_over_a_disk_that_has_gone_back_in_time() -> Result<()> {
         boot(cluster, libvirt)?;
         let birch = cluster.node("birch");
         birch.kill();
-        let old = birch.snapshot()?;
+        let old = birch.save_state()?;
         birch.start()?;
         libvirt.write("web", "ash", 2)?;
         save(libvirt)?;
@@ -248,9 +248,9 @@ fn a_copy_of_the_memory_of_a_guest_that_ran_on_is_not_resumed() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         boot(cluster, libvirt)?;
         let mut dump = libvirt.command("ash");
-        let snapshot = dump.args(["dumpxml", "--domain", "web"]).output()?.stdout;
+        let saved_state = dump.args(["dumpxml", "--domain", "web"]).output()?.stdout;
         libvirt.write("web", "ash", 2)?;
-        stop_and_offer(libvirt, &String::from_utf8(snapshot)?)?;
+        stop_and_offer(libvirt, &String::from_utf8(saved_state)?)?;
         ensure_outdated(libvirt, "may have run on")
     })
 }

@@ -135,7 +135,7 @@ fn a_registry_that_has_lost_a_revocation_takes_it_back_before_it_makes_any_chang
         let stolen = cluster.issue("operator", "mallory")?;
         let controller = cluster.node("controller-0");
         controller.stop()?;
-        let snapshot = controller.snapshot()?;
+        let saved_state = controller.save_state()?;
         controller.start()?;
         cluster.wait_until_up()?;
         cluster.operate("tls revoke --role guest --name db")?;
@@ -146,7 +146,7 @@ fn a_registry_that_has_lost_a_revocation_takes_it_back_before_it_makes_any_chang
         })?;
 
         controller.kill();
-        controller.roll_back(&snapshot)?;
+        controller.roll_back(&saved_state)?;
         controller.start()?;
         let deletion = cluster
             .cli()
@@ -168,7 +168,7 @@ fn agents_keep_a_revocation_that_the_registry_has_lost_and_an_alert_says_so() ->
         let (_, uri) = tenant(cluster, "db", "ash")?;
         let controller = cluster.node("controller-0");
         controller.stop()?;
-        let snapshot = controller.snapshot()?;
+        let saved_state = controller.save_state()?;
         controller.start()?;
         cluster.wait_until_up()?;
         cluster.operate("tls revoke --role guest --name db")?;
@@ -191,7 +191,7 @@ fn agents_keep_a_revocation_that_the_registry_has_lost_and_an_alert_says_so() ->
             }
             host.start()?;
         }
-        controller.roll_back(&snapshot)?;
+        controller.roll_back(&saved_state)?;
         controller.start()?;
         let is_firing = || Ok(cluster.alert_kinds()?.contains(&"revocation_lost".into()));
         wait_until("the alert to fire", TIMEOUT, is_firing)?;
@@ -465,7 +465,7 @@ fn a_name_that_is_revoked_without_its_authority_stays_barred_until_a_certificate
         // The hosts give the admission back to a registry that has lost it.
         let controller = cluster.node("controller-0");
         controller.stop()?;
-        let snapshot = controller.snapshot()?;
+        let saved_state = controller.save_state()?;
         controller.start()?;
         admit(&new)?;
         works(&new)?;
@@ -474,7 +474,7 @@ fn a_name_that_is_revoked_without_its_authority_stays_barred_until_a_certificate
             Ok(fs::read_to_string(&file)?.contains("admitted"))
         })?;
         controller.kill();
-        controller.roll_back(&snapshot)?;
+        controller.roll_back(&saved_state)?;
         controller.start()?;
         wait_for("the admission to return", TIMEOUT, || Ok(works(&new)?))?;
         refused(works(&other), "revoked")?;

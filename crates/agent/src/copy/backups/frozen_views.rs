@@ -3,7 +3,7 @@
 //! ```text
 //! owner                                              standby
 //!   │ the hello names the backup and an instant ───────▶│ waits for a point that is so far on
-//!   │◀─────────────────────────────── what its snapshot holds
+//!   │◀─────────────────────────────── what its frozen view holds
 //!   │ confirms the change record
 //!   │ the changed blocks ──────────────────────────────▶│ opens the export
 //!   │◀─────────────────────────────── the size of the changed blocks
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Backup, CopyLocation, CutId, DiskId, Position};
 use tidewater_transport::Connection;
 use tidewater_volume::{
-    ChangedBlocks, CommonPoint, PackedBlocks, SnapshotReader, block_count, unblock,
+    ChangedBlocks, CommonPoint, FrozenView, PackedBlocks, block_count, unblock,
 };
 use tokio::time::timeout_at;
 
@@ -39,25 +39,25 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// request is sure to be late enough.
 const COMMON_POINTS_MAX: usize = 4;
 
-/// What the standby says about the snapshot that it has opened.
+/// What the standby says about the frozen view that it has opened.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Opened {
-    /// The snapshot has every write up to here, and may have later ones of the same epoch.
+    /// The frozen view has every write up to here, and may have later ones of the same epoch.
     position: Position,
     size_bytes: u64,
-    /// The common point that the snapshot is a part of, if one was asked for.
+    /// The common point that the frozen view is a part of, if one was asked for.
     cut: Option<CutId>,
 }
 
-/// The owner's handle on a snapshot that its standby has opened, and does not export yet.
-pub(super) struct StandbySnapshot {
+/// The owner's handle on a frozen view that its standby has opened, and does not export yet.
+pub(super) struct StandbyView {
     pub standby: CopyLocation,
     exchange: Exchange,
     opened: Opened,
 }
 
-impl StandbySnapshot {
-    /// Has the standbys of `disks` open snapshots of one instant, and returns them in the same order.
+impl StandbyView {
+    /// Has the standbys of `disks` open frozen views of one instant, and returns them in the same order.
     pub(super) async fn open_all(disks: &[Begun]) -> Result<Vec<Self>, BackupError> {
         let (first, others) = disks.split_first().ok_or(BackupError::Gone)?;
         if others.is_empty() {
@@ -106,7 +106,7 @@ impl StandbySnapshot {
         self.opened.size_bytes
     }
 
-    /// Has the standby export its snapshot with these changed blocks, and returns their size.
+    /// Has the standby export its frozen view with these changed blocks, and returns their size.
     pub(super) async fn export(&mut self, changes: &[PackedBlocks]) -> io::Result<u64> {
         self.exchange.send_blocks(changes).await?;
         self.exchange.receive().await
@@ -121,13 +121,13 @@ pub(crate) async fn export_for_owner(
     connection: Connection,
 ) -> io::Result<()> {
     let mut exchange = Exchange::accept(connection).await?;
-    // The owner then takes the snapshot itself.
+    // The owner then takes the frozen view itself.
     if copy.volume.replica().has_unproven_point() {
         return Err(io::Error::other("the standby has yet to be compared"));
     }
     let (disk, common_points) = (copy.volume.identity().disk, &copy.context.common_points);
     let (holder, mut held) = (Holder::Backup(backup.id), None);
-    let snapshot = match instant {
+    let frozen_view = match instant {
         BackupInstant::Own(position) => open_own(&copy, position, backup.pinned_bytes_max).await?,
         BackupInstant::Common(positions) => {
             let point = open_common(&copy, positions, backup.pinned_bytes_max).await?;
@@ -136,10 +136,11 @@ pub(crate) async fn export_for_owner(
         }
         BackupInstant::Held(cut) => common_points.held_reader(holder, disk, cut),
     };
-    let snapshot = snapshot.ok_or_else(|| io::Error::other("the standby has no such point"))?;
-    let size_bytes = snapshot.size_bytes();
+    let frozen_view =
+        frozen_view.ok_or_else(|| io::Error::other("the standby has no such point"))?;
+    let size_bytes = frozen_view.size_bytes();
     let opened = Opened {
-        position: snapshot.point().position,
+        position: frozen_view.point().position,
         size_bytes,
         cut: held.as_ref().map(|point| point.cut.id),
     };
@@ -149,7 +150,7 @@ pub(crate) async fn export_for_owner(
     let received = exchange.receive_blocks(block_count(size_bytes), |part| changes.add(part));
     received.await?;
     let changed_bytes = changes.len_bytes();
-    copy.export_backup(backup, snapshot, changes);
+    copy.export_backup(backup, frozen_view, changes);
     exchange.send(&changed_bytes).await
 }
 
@@ -157,11 +158,11 @@ async fn open_own(
     copy: &LocalCopy,
     position: Position,
     pinned_bytes_max: u64,
-) -> io::Result<Option<Arc<SnapshotReader>>> {
+) -> io::Result<Option<Arc<FrozenView>>> {
     let newest = || copy.volume.replica().point().map(|point| point.position);
     await_point(|| newest() >= Some(position)).await?;
     let volume = Arc::clone(&copy.volume);
-    unblock(move || volume.replica().open_snapshot(pinned_bytes_max)).await
+    unblock(move || volume.replica().open_frozen_view(pinned_bytes_max)).await
 }
 
 /// Opens the first common point in which each disk has reached its position.

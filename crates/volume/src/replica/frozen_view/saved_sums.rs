@@ -1,4 +1,4 @@
-//! The checksums of the blocks that a snapshot reader has saved.
+//! The checksums of the blocks that a frozen view has saved.
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use crate::units::{BLOCK_BYTES, in_memory};
 const SUM_BYTES: u64 = 4;
 
 /// A sparse file with a place for each block of the disk, so it takes no memory. Zeroes have the checksum 0, so
-/// a block that was a hole needs no entry. Damage to this file only gives the snapshot up.
+/// a block that was a hole needs no entry. Damage to this file only gives the frozen view up.
 #[derive(Debug)]
 pub(super) struct SavedSums(pub Arc<dyn File>);
 

@@ -1,4 +1,4 @@
-//! The memory of a snapshot. This test has a process to itself, because it counts every allocation.
+//! The memory of a frozen view. This test has a process to itself, because it counts every allocation.
 
 mod common;
 
@@ -41,7 +41,7 @@ fn counted(layout: Layout) -> usize {
 static ALLOCATOR: Counting = Counting;
 
 #[test]
-fn a_snapshot_stops_growing_in_memory_and_stays_one_instant() {
+fn a_frozen_view_stops_growing_in_memory_and_stays_one_instant() {
     const BLOCKS: u64 = 1 << 16;
     const SIZE_BYTES: u64 = (BLOCKS + 1) * 4096;
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
@@ -54,7 +54,7 @@ fn a_snapshot_stops_growing_in_memory_and_stays_one_instant() {
     // No two of these blocks are adjacent, so each is saved as a piece of its own.
     let written = || (1..BLOCKS).step_by(2);
     written().for_each(|block| volume.write_blocking(&old(block)).unwrap());
-    let snapshot = volume.open_owner_snapshot(u64::MAX).unwrap();
+    let frozen_view = volume.open_owner_view(u64::MAX).unwrap();
     let erase = |blocks: std::ops::Range<u64>| {
         let bytes = blocks.start * 4096..blocks.end * 4096;
         volume.write_blocking(&WriteOp::zero(bytes)).unwrap();
@@ -66,11 +66,11 @@ fn a_snapshot_stops_growing_in_memory_and_stays_one_instant() {
     assert!(growth < 100_000, "{growth} bytes for 12,288 more pieces");
 
     for block in written() {
-        let both = snapshot
+        let both = frozen_view
             .read((block - 1) * 4096..(block + 1) * 4096)
             .unwrap();
         assert!(both[..4096] == [0; 4096] && both[4096..] == *old(block).payload());
     }
-    let extents = snapshot.extents(old(BLOCKS - 1).bytes()).unwrap();
+    let extents = frozen_view.extents(old(BLOCKS - 1).bytes()).unwrap();
     assert!(!extents[0].hole);
 }

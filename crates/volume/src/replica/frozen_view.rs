@@ -1,4 +1,4 @@
-//! Snapshot readers, which go on seeing one instant of the disk while the image moves past it.
+//! Frozen views, which go on seeing one instant of the disk while the image moves past it.
 
 #![expect(clippy::disallowed_methods, reason = "nothing here is asynchronous")]
 
@@ -44,7 +44,7 @@ const TRIMMED: &str = "the guest has trimmed much of it";
 /// that fails or would take too much space, the reader is disconnected, and every later read fails.
 /// A reader never returns data from another instant.
 #[derive(Debug)]
-pub struct SnapshotReader {
+pub struct FrozenView {
     point: RecoveryPoint,
     image: Arc<Image>,
     directory: Arc<dyn Directory>,
@@ -88,7 +88,7 @@ struct SavedPiece {
 #[derive(Debug)]
 pub(crate) struct CopyOnWriteImage {
     pub image: Arc<Image>,
-    readers: Vec<Weak<SnapshotReader>>,
+    readers: Vec<Weak<FrozenView>>,
 }
 
 impl CopyOnWriteImage {
@@ -100,12 +100,12 @@ impl CopyOnWriteImage {
     }
 
     /// Opens a reader of the image, which must equal `point`.
-    pub(crate) fn open_snapshot(
+    pub(crate) fn open_frozen_view(
         &mut self,
         directory: &Arc<dyn Directory>,
         point: RecoveryPoint,
         pinned_bytes_max: u64,
-    ) -> io::Result<Arc<SnapshotReader>> {
+    ) -> io::Result<Arc<FrozenView>> {
         self.open_with_undo(directory, point, None, pinned_bytes_max)
     }
 
@@ -116,16 +116,16 @@ impl CopyOnWriteImage {
         point: RecoveryPoint,
         undo: Option<Arc<Undo>>,
         pinned_bytes_max: u64,
-    ) -> io::Result<Arc<SnapshotReader>> {
+    ) -> io::Result<Arc<FrozenView>> {
         let (image, name) = (&self.image, Path::new("frozen"));
-        let reader = SnapshotReader::open(image, directory, name, point, undo, pinned_bytes_max)?;
+        let reader = FrozenView::open(image, directory, name, point, undo, pinned_bytes_max)?;
         self.readers.retain(|reader| reader.strong_count() > 0);
         self.readers.push(Arc::downgrade(&reader));
         Ok(reader)
     }
 
     /// Returns the readers that are connected. Each must be shown every write before the image is.
-    pub(crate) fn readers(&self) -> Vec<Arc<SnapshotReader>> {
+    pub(crate) fn readers(&self) -> Vec<Arc<FrozenView>> {
         let readers = self.readers.iter().filter_map(Weak::upgrade);
         readers
             .filter(|reader| reader.disconnected.get().is_none())
@@ -148,7 +148,7 @@ impl CopyOnWriteImage {
     }
 }
 
-impl SnapshotReader {
+impl FrozenView {
     fn open(
         image: &Arc<Image>,
         directory: &Arc<dyn Directory>,
@@ -285,7 +285,7 @@ impl SnapshotReader {
         self.disconnected.get_or_init(|| why.to_owned());
         let thread = std::thread::Builder::new().name("disconnect".into());
         if let Err(error) = thread.spawn(move || self.disconnect(why)) {
-            tracing::debug!(%error, "a snapshot's space stays in use until its reader has gone");
+            tracing::debug!(%error, "a frozen view's space stays in use until its reader has gone");
         }
     }
 
@@ -339,7 +339,7 @@ impl SnapshotReader {
             && !sums.fit(blocks.start, &old)?
             && self.failure().is_none()
         {
-            tracing::error!(?blocks, "a snapshot's saved blocks fail their checksums");
+            tracing::error!(?blocks, "a frozen view's saved blocks fail their checksums");
             self.disconnect("its drive has damaged a block that was saved for it");
         }
         Ok(old)
@@ -356,7 +356,7 @@ impl SnapshotReader {
             if extent.hole
                 && let Some(data) = self.first_old_data_in(&range)?
             {
-                // The image has a hole where the snapshot has data, because of a later trim. The
+                // The image has a hole where the frozen view has data, because of a later trim. The
                 // reply ends with the hole before that data, or with the data itself if there is no
                 // such hole.
                 let hole = data.start > range.start;
@@ -398,7 +398,7 @@ impl SnapshotReader {
         })
     }
 
-    /// Returns the image, which has moved on from the snapshot in the parts that have been saved.
+    /// Returns the image, which has moved on from the frozen view in the parts that have been saved.
     pub(crate) fn image(&self) -> &Image {
         &self.image
     }
@@ -414,7 +414,7 @@ impl SnapshotReader {
     pub(crate) fn prepare_for(&self, writes: &[WriteOp]) {
         let saved_bytes = self.saved.set_bytes();
         if let Err(error) = self.save(writes) {
-            tracing::warn!(%error, "cannot keep a snapshot, so its reader is disconnected");
+            tracing::warn!(%error, "cannot keep a frozen view, so its reader is disconnected");
             self.disconnect(&error.to_string());
         } else if let Some((budget, disk)) = self.budget.get()
             && self.saved.set_bytes() > saved_bytes
@@ -473,7 +473,7 @@ impl SnapshotReader {
         let mut file_offset = self.pinned_bytes.fetch_add(bytes, Ordering::Relaxed);
         if file_offset + bytes > self.pinned_bytes_max {
             let bytes_max = self.pinned_bytes_max;
-            return Err(VolumeError::SnapshotTooLarge { bytes_max }.into());
+            return Err(VolumeError::FrozenViewTooLarge { bytes_max }.into());
         }
         // A write that fills a hole saves nothing, but may need the space that this reader holds.
         if file_offset + bytes > 0 {
@@ -541,7 +541,7 @@ impl SnapshotReader {
         while self.directory.free_bytes()? < bytes + reserve.headroom_bytes() {
             // Whoever only checks may hold a lock, or have a write that cannot wait.
             if bytes == 0 || !reserve.await_room(bytes) {
-                return Err(VolumeError::SnapshotWithoutRoom.into());
+                return Err(VolumeError::FrozenViewWithoutRoom.into());
             }
         }
         Ok(())
@@ -555,7 +555,7 @@ impl SnapshotReader {
         self.saved.clear(self.saved.whole_disk());
         self.pinned_bytes.store(0, Ordering::Relaxed);
         if let Err(error) = self.files().try_for_each(|file| file.set_length(0)) {
-            tracing::debug!(%error, "a snapshot's space stays in use until its reader has gone");
+            tracing::debug!(%error, "a frozen view's space stays in use until its reader has gone");
         }
     }
 
@@ -574,13 +574,13 @@ impl SnapshotReader {
     /// Fails unless all that has been read from the image so far is from this reader's instant. It blocks.
     pub(crate) fn check(&self) -> Result<(), Error> {
         self.failure().map_or(Ok(()), |why| {
-            let why = format!("the snapshot has been given up: {why}");
+            let why = format!("the frozen view has been given up: {why}");
             Err(Error::MustDisconnect(why))
         })
     }
 }
 
-impl Borrower for SnapshotReader {
+impl Borrower for FrozenView {
     fn give_back_if_short(&self) {
         if self.expect_room(0).is_ok() {
             return;
@@ -590,7 +590,7 @@ impl Borrower for SnapshotReader {
         if saving.is_some_and(|_saving| self.pinned_bytes.load(Ordering::Relaxed) > 0)
             && let Err(error) = self.expect_room(0)
         {
-            tracing::warn!(%error, "cannot keep a snapshot, so its reader is disconnected");
+            tracing::warn!(%error, "cannot keep a frozen view, so its reader is disconnected");
             self.disconnect(&error.to_string());
         }
     }
