@@ -32,7 +32,11 @@ const FORMER_SPELLINGS: [(&str, &str); 3] = [
     ),
 ];
 /// The crates whose types the golden files list as another's.
-const FORMER_CRATES: [(&str, &str); 2] = [("cluster", "controller"), ("policy", "controller")];
+const FORMER_CRATES: [(&str, &str); 3] = [
+    ("storage", "volume"),
+    ("cluster", "controller"),
+    ("policy", "controller"),
+];
 
 /// The types of this checkout. A type that is both sent and stored in a host's files is in both schemas.
 #[derive(Debug)]
