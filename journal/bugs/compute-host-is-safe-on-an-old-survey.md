@@ -1,6 +1,6 @@
 # A compute host was safe on an old survey of Nova
 
-Date: 2027-01-09. Found by: a review of the documented limits. Status: fixed, but for the moment named below.
+Date: 2027-01-09. Found by: a review of the documented limits. Status: fixed.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Any report of the last 60 s counted, and a report did not say when Nova had been
 ## Fix
 
 The orders carry the leader's time, and a report names the one after which its survey began. `host wait --safe` and a rollout need a survey that began after their question, and ask for one at once.
-Of a bridge of version 10, only a later report is demanded. The moment between the scheduler's choice of a host and its claim in Placement is still not covered, because Nova shows it to nobody.
+Of a bridge of version 10, only a later report is demanded. The moment between the scheduler's choice of a host and its claim in Placement was [covered later](review-1330-openstack-arrivals-and-lost-attachments.md).
 
 ## Test
 

@@ -143,7 +143,7 @@ class Volume:
 class Server:
     """A guest that boots from `root` or, without one, from a local disk."""
 
-    def __init__(self, root, host="ash", flavor="small", group=None):
+    def __init__(self, root, host="ash", flavor="small", group=None, is_awaited=True):
         self.volumes = {"vda": root} if root else {}
         self.reports = {}
         request = {"name": "guest", "flavorRef": flavor, "networks": "none", "host": host}
@@ -154,7 +154,8 @@ class Server:
             request["imageRef"] = image()
         hints = {"group": group} if group else {}
         self.id = nova("POST", "servers", {"server": request, "os:scheduler_hints": hints})["server"]["id"]
-        self.wait()
+        if is_awaited:
+            self.wait()
 
     def show(self):
         return nova("GET", f"servers/{self.id}")["server"]

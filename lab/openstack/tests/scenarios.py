@@ -304,6 +304,13 @@ class Interrupted(Scenario):
 
 
 class Arrivals(Interrupted):
+    def assert_cedar_awaits_server(self):
+        command = ["timeout", str(cloud.TIMEOUT_SECONDS), "tidewater", "host", "wait", "cedar", "--safe", *cloud.ACCESS]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as waiting:
+            is_awaited = any(self.server.id in reason for reason in waiting.stderr)
+            waiting.terminate()
+        self.assertTrue(is_awaited)
+
     def test_a_host_must_stay_on_while_a_server_is_on_its_way_to_it(self):
         self.server = Server(None)
         self.addCleanup(self.server.delete)
@@ -328,13 +335,24 @@ class Arrivals(Interrupted):
             self.server.start_migration("birch")
             tidewater("host", "cordon", "cedar")
             until("Nova to disable cedar", lambda: cloud.service("cedar")["status"] == "disabled")
-            command = ["timeout", str(cloud.TIMEOUT_SECONDS), "tidewater", "host", "wait", "cedar", "--safe", *cloud.ACCESS]
-            with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as waiting:
-                is_awaited = any(self.server.id in reason for reason in waiting.stderr)
-                waiting.terminate()
-            self.assertTrue(is_awaited)
+            self.assert_cedar_awaits_server()
         finally:
             signal("control", "nova-scheduler", "CONT")
+        tidewater("host", "wait", "cedar", "--safe")
+
+    def test_a_host_must_stay_on_while_a_failed_build_could_be_sent_on_to_it(self):
+        self.addCleanup(reopen, "cedar")
+        signal("ash", "nova-compute", "STOP")
+        try:
+            self.server = Server(None, is_awaited=False)
+            self.addCleanup(self.server.delete)
+            self.addCleanup(self.server.wait)
+            until("the scheduler's claim", lambda: self.server.show()["OS-EXT-SRV-ATTR:instance_name"])
+            tidewater("host", "cordon", "cedar")
+            until("Nova to disable cedar", lambda: cloud.service("cedar")["status"] == "disabled")
+            self.assert_cedar_awaits_server()
+        finally:
+            signal("ash", "nova-compute", "CONT")
         tidewater("host", "wait", "cedar", "--safe")
 
 

@@ -30,9 +30,9 @@ class Survey:
         self._servers: dict[str, Json] = {}
         self._latest_change = ""
         self._listed_at = time.monotonic()
-        # For each disabled host, the servers for which the scheduler may have chosen it before, and has made no claim.
+        # For each disabled host, the servers for which the scheduler may have chosen it before, and may yet claim it.
         self._undecided: dict[str, set[str]] = {}
-        # Since when each server has been seen with one of those tasks.
+        # Since when each server has been seen with one of those tasks, or in its build.
         self._scheduled_at: dict[str, float] = {}
 
     def take(self, closed: set[str], refusals: dict[str, dict[str, str]]) -> dict[str, Json]:
@@ -54,8 +54,11 @@ class Survey:
         self._list_servers()
         hosts = {it["id"]: host for host, it in providers.items()}
         recent = [key for key, at in self._scheduled_at.items() if self._listed_at - at < CHOICE_SECONDS_MAX]
-        claimed = {key: {hosts[it] for it in self._api.claims(key) & hosts.keys()} for key in recent}
-        return {key for key in recent if claimed[key] <= {self._servers[key].get(HOST)}}
+
+        def lacks_claim(key: str) -> bool:
+            return {hosts[it] for it in self._api.claims(key) & hosts.keys()} <= {self._servers[key].get(HOST)}
+
+        return {key for key in recent if _has_alternates(self._servers[key]) or lacks_claim(key)}
 
     def _list_servers(self) -> None:
         since, servers = None, {}
@@ -64,10 +67,21 @@ class Survey:
         servers = servers | {it["id"]: it for it in self._api.servers(since)}
         self._latest_change = max([self._latest_change, *(it.get("updated", "") for it in servers.values())])
         present = {key: it for key, it in servers.items() if it["status"] != "DELETED"}
-        self._servers = {key: it for key, it in present.items() if it.get(HOST) or it.get(TASK)}
+        self._servers = {key: it for key, it in present.items() if it.get(HOST) or _is_busy(it)}
         self._listed_at = time.monotonic()
-        scheduled = [key for key, it in self._servers.items() if it.get(TASK) in SCHEDULED]
+        scheduled = [key for key, it in self._servers.items() if it.get(TASK) in SCHEDULED or _has_alternates(it)]
         self._scheduled_at = {key: self._scheduled_at.get(key, self._listed_at) for key in scheduled}
+
+
+def _has_alternates(server: Json) -> bool:
+    """Whether a failure would send the server to another host that the scheduler has chosen. Nova does not check that
+    such a host is still enabled."""
+    return server["status"] == "BUILD" or server.get(TASK) == "resize_prep"
+
+
+def _is_busy(server: Json) -> bool:
+    # A build has no task for a moment between two hosts.
+    return bool(server.get(TASK)) or server["status"] == "BUILD"
 
 
 def describe(
@@ -87,7 +101,7 @@ def describe(
     hosts = {name: _host(it, providers.get(name, {}), asked, name in closed) for name, it in services.items()}
     # Nova names a server's new host only once it has arrived, but that host must stay on until then too.
     claims = [(key, host) for host, it in providers.items() for key in it.get("consumers", [])]
-    arrivals = [(key, host) for key, host in claims if servers.get(key, {}).get(TASK)]
+    arrivals = [(key, host) for key, host in claims if key in servers and _is_busy(servers[key])]
     for key, host in [*places.items(), *arrivals]:
         if host in hosts:
             hosts[host]["servers"][key] = described[key]
