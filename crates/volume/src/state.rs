@@ -12,10 +12,8 @@ use tidewater_ownership::{
     CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position, Sequence, Validity,
 };
 
-use crate::doubt::DoubtFile;
 use crate::error::{Corruption, VolumeError};
-use crate::fingerprint::Caches;
-use crate::image_stamp::ImageStamp;
+use crate::provenance::{Caches, DoubtFile, ImageStamp};
 pub(crate) use crate::storage::IDENTITY_FILE;
 use crate::storage::{Directory, Slot, Witness, Word, reuse_or_create};
 

@@ -16,10 +16,10 @@ use super::replayed_bitmap::ReplayedBitmap;
 use super::write_buffer::{self, Remains};
 use super::{LOG_FILE, bare_writes};
 use crate::error::{Corruption, VolumeError};
-use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::legacy::old_logs;
 use crate::log::{self, Record};
+use crate::provenance::FileHistory;
 use crate::state::{COUNT_MAX, Cache, State, StateFile};
 use crate::storage::{Directory, Reader, Writer, is_corrupt, is_media_error, sync_and_evict};
 use crate::units::{BLOCK_BYTES, BlockBitmap, ByteRange, PackedBlocks, Runs, block_count};
@@ -108,7 +108,7 @@ fn replay_log(
     image: &Arc<Image>,
     state_file: &StateFile,
     index: Option<&Replay>,
-    files: FileEvidence,
+    files: FileHistory,
 ) -> io::Result<Vec<Record>> {
     let state = &state_file.get();
     let (settled, reached) = index.map_or_else(Default::default, |it| (it.settled(), it.sequence));
@@ -136,12 +136,12 @@ fn replay_log(
     match replayed {
         Ok(Some(records)) => Ok(records),
         // No later attempt would do better with such files, and their operator may have no others.
-        _ if is_lost && files == FileEvidence::Replaced => {
+        _ if is_lost && files == FileHistory::Replaced => {
             state_file.update(State::quarantine)?;
             Err(Corruption::LogOutOfStep.into())
         }
         // Tracking may have ended while the files were being copied, and a roll call judges them.
-        Ok(None) if files == FileEvidence::Replaced => Err(Corruption::LogOutOfStep.into()),
+        Ok(None) if files == FileHistory::Replaced => Err(Corruption::LogOutOfStep.into()),
         Err(error) if !is_corrupt(&error) => Err(error),
         Ok(None) | Err(_) => Err(VolumeError::LogDamaged.into()),
     }
@@ -212,7 +212,7 @@ pub(crate) fn recover(
     image: &Arc<Image>,
     state: &StateFile,
     salt: u64,
-    files: FileEvidence,
+    files: FileHistory,
 ) -> io::Result<Recovered> {
     let index = match read_index(directory, salt, block_count(image.size_bytes())) {
         Err(error) if !is_corrupt(&error) => return Err(error),
@@ -250,7 +250,7 @@ pub(crate) fn recover(
         let remains = match old_logs::read_staged(directory, staging_salt, sequence)? {
             Some(remains) => remains,
             // The buffer's writes may be later than these files, and would hide that they were put back.
-            None if files == FileEvidence::Replaced => Remains::LOST,
+            None if files == FileHistory::Replaced => Remains::LOST,
             None => write_buffer::recover(directory, staging_salt, sequence)?,
         };
         if remains.is_damaged && matches!(state.get().cache, Cache::Held(_)) {

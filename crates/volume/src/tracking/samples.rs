@@ -14,8 +14,8 @@ use super::change_index::{Entry, file_name};
 use super::recovery::{is_log_damaged, read_log};
 use crate::data_hash::data_hash;
 use crate::error::VolumeError;
-use crate::fingerprint::FileEvidence;
 use crate::image::Image;
+use crate::provenance::FileHistory;
 use crate::state::State;
 use crate::storage::{Directory, Reader};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, Runs, in_memory};
@@ -107,7 +107,7 @@ pub(crate) fn lacking_durable_writes(
     directory: &dyn Directory,
     state: &State,
     image: &Image,
-    files: FileEvidence,
+    files: FileHistory,
 ) -> io::Result<Vec<ByteRange>> {
     let (mut samples, indexed) = read(directory, state).unwrap_or_default();
     samples.retain(|sample| {
@@ -119,7 +119,7 @@ pub(crate) fn lacking_durable_writes(
         // Reading the log syncs it, and a failed sync must not be passed over.
         let records = read_log(directory, state, indexed, indexed)
             .and_then(|records| Ok(records.ok_or(VolumeError::LogDamaged)?));
-        if files != FileEvidence::Replaced || !records.as_ref().is_err_and(is_log_damaged) {
+        if files != FileHistory::Replaced || !records.as_ref().is_err_and(is_log_damaged) {
             for record in records? {
                 samples.retain(|sample| !sample.touches(&record.header.blocks()));
             }

@@ -3,7 +3,7 @@
 use std::io;
 
 use super::Volume;
-use crate::fingerprint::{Caches, has_latest_writes};
+use crate::provenance::{Caches, has_latest_writes};
 
 impl Volume {
     /// Stores that the copy's files are still current, if only their attributes have changed. Call this every few

@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use tidewater_ownership::{Epoch, Validity};
 
-use super::closed_image::{self, Edit};
 use super::last_write;
 use crate::checksums::Checksums;
-use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
-use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::legacy::in_place::{self, is_open_in_qemu, may_be_out_of_step};
+use crate::provenance::DoubtFile;
+use crate::provenance::FileHistory;
+use crate::provenance::closed::{self, Edit};
 use crate::replica::remove_pins;
 use crate::state::{Cache, Identity, Staging, StateFile};
 use crate::storage::{Directory, File, Word};
@@ -66,7 +66,7 @@ pub(super) fn open(
     } else {
         None
     };
-    let edit = closed_image::find_edit(directory, identity, &stored)?;
+    let edit = closed::find_edit(directory, identity, &stored)?;
     let is_as_closed = edit == Some(Edit::Unchanged);
     let edit = edit.filter(|_| !is_as_closed);
     let is_counter_ahead = (sync_counter.as_ref()).is_some_and(SyncCounter::is_image_ahead);
@@ -81,7 +81,7 @@ pub(super) fn open(
         stored.epochs.won > Epoch::UNINITIALIZED && stored.epochs.validity == Validity::Live;
     let has_checksums = directory.limits().keeps_checksums && !needs_counter;
     // Files that were copied while in use may each be from another moment, and sound blocks would then look damaged.
-    let were_copied = [files, doubt.evidence()].contains(&FileEvidence::Replaced);
+    let were_copied = [files, doubt.evidence()].contains(&FileHistory::Replaced);
     let lacks_write = is_live_owner && are_logs_current && {
         let image = Image::new(Arc::clone(&file), stored.size_bytes, None);
         // An operator may overwrite the last write of an imported file, but that changes the file's time.
@@ -115,7 +115,7 @@ pub(super) fn open(
         _ if is_ahead => false,
         Cache::Empty => true,
         // Files that were overwritten in place are still in the same page cache.
-        Cache::Held(_) if files == FileEvidence::Replaced => false,
+        Cache::Held(_) if files == FileHistory::Replaced => false,
         // The drive's cache may have held what the last process wrote.
         Cache::Held(_) if is_drive_doubted(&*file) => false,
         Cache::Held(_) => stored.cache == cache,
@@ -130,13 +130,13 @@ pub(super) fn open(
 
     // A power cut cannot be told from a rollback of the other files to just before the image's last
     // writes, because the counter rises only once those are synced.
-    let may_be_ahead = sync_counter.is_some() && files != FileEvidence::Untouched && !is_as_closed;
+    let may_be_ahead = sync_counter.is_some() && files != FileHistory::Untouched && !is_as_closed;
     // Without a counter those writes may have been flushed too, so nothing is replayed over them.
     let may_have_flushes = matches!((stored.cache, cache), (Cache::Held(then), Cache::Held(now)) if then != now)
         && stored.intents.is_some()
         && sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
     // Only an orderly close leaves a time to compare with, and a power cut can undo a later one.
-    let may_be_edited = may_edit && !(files == FileEvidence::Untouched && is_as_closed);
+    let may_be_edited = may_edit && !(files == FileHistory::Untouched && is_as_closed);
     let fit = if is_rolled_back {
         Fit::RolledBack
     } else if is_ahead || may_have_flushes || may_be_out_of_step(identity, files) {
@@ -156,7 +156,7 @@ pub(super) fn open(
     }
     // A backup may have copied a replica's image long before its state.
     let is_copied_replica =
-        files == FileEvidence::Replaced && stored.epochs.won == Epoch::UNINITIALIZED;
+        files == FileHistory::Replaced && stored.epochs.won == Epoch::UNINITIALIZED;
     if is_copied_replica || (fit == Fit::Unproven && !is_live_owner) {
         // A replica keeps its recovery point and its position, but no stream resumes from this checkpoint.
         state.update(|state| {
@@ -165,13 +165,13 @@ pub(super) fn open(
             }
         })?;
     }
-    let may_not_fit = fit == Fit::RolledBack || doubt.evidence() == FileEvidence::Replaced;
+    let may_not_fit = fit == Fit::RolledBack || doubt.evidence() == FileHistory::Replaced;
     if may_not_fit && stored.epochs.won > Epoch::UNINITIALIZED {
         remove_pins(directory)?;
     }
     // The proof of a rollback stays, because the copy has no position for as long as it exists.
     if fit != Fit::RolledBack {
-        closed_image::forget(directory)?;
+        closed::forget(directory)?;
     }
 
     last_write::forget(directory)?;

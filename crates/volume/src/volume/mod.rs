@@ -2,7 +2,6 @@
 
 mod attributes;
 mod backups;
-pub(crate) mod closed_image;
 mod committing;
 mod image_file;
 mod interrupted;
@@ -33,15 +32,14 @@ pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
 use crate::checksums::Checksums;
 use crate::differences::DifferencesFile;
-use crate::doubt::DoubtFile;
 use crate::eager_flush::EagerFlush;
-use crate::fingerprint::FileEvidence;
 use crate::gate::Gate;
 use crate::guest::BLOCKING_JOBS_MAX;
 use crate::image::Image;
 use crate::io_wait::IoWaits;
 use crate::legacy::in_place;
 use crate::notes::NotesFile;
+use crate::provenance::{DoubtFile, FileHistory, closed};
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
 use crate::storage::{Directory, Piece, Slot, Witness, Word, block_on, free_memory};
@@ -232,10 +230,10 @@ impl Volume {
         let is_live = state.get().epochs.validity == Validity::Live;
         image.set_thick(notes.get().provisioning.is_thick() && is_live);
         let replica = Replica::recover(&directory, identity.copy, &state, &image)?;
-        if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
+        if doubt.evidence() == FileHistory::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
         }
-        if doubt.evidence() == FileEvidence::Replaced {
+        if doubt.evidence() == FileHistory::Replaced {
             replica.distrust_point()?;
         }
         let backpressure = Arc::new(Backpressure::default());
@@ -250,7 +248,7 @@ impl Volume {
             doubt.evidence_on_writes(),
         )?;
         if let Some(tracker) = &tracker {
-            if doubt.evidence() == FileEvidence::Replaced {
+            if doubt.evidence() == FileHistory::Replaced {
                 // Files that were copied while in use may not fit together either, so no backlog is trusted.
                 tracker.retain_peer_trackers(&[])?;
             } else if fit == Fit::Unproven {
@@ -696,7 +694,7 @@ impl Volume {
         if was_open
             && result.is_ok()
             && !self.is_image_rolled_back
-            && let Err(error) = closed_image::store(directory, &self.identity, &state, &self.image)
+            && let Err(error) = closed::store(directory, &self.identity, &state, &self.image)
         {
             tracing::warn!(%error, "a change of the closed image would go unnoticed");
         }
@@ -705,7 +703,7 @@ impl Volume {
 
     /// Whether the image has been deleted or replaced while it was open, so that a close will lose it. It blocks.
     pub fn is_image_deleted(&self) -> bool {
-        closed_image::last_write_if_deleted(&*self.directory, &self.identity, &self.image).is_some()
+        closed::last_write_if_deleted(&*self.directory, &self.identity, &self.image).is_some()
     }
 
     /// Frees the space of a closed copy's image if that has been deleted. An idle connection could otherwise hold

@@ -11,10 +11,10 @@ use super::admission::Admission;
 use super::logging::first_log_bytes;
 use super::pipeline::Pipeline;
 use super::{Index, Tracker, remove_files};
-use crate::fingerprint::FileEvidence;
 use crate::image::{Image, WriteDepth};
 use crate::legacy::old_logs;
 use crate::log::Log;
+use crate::provenance::FileHistory;
 use crate::replica::CopyOnWriteImage;
 use crate::state::{Cache, STATE_FILE, StateFile};
 use crate::storage::{Directory, is_corrupt, is_media_error, is_out_of_space};
@@ -54,7 +54,7 @@ impl Tracker {
         state: &Arc<StateFile>,
         image: &Arc<Image>,
         backpressure: &Arc<Backpressure>,
-        files: FileEvidence,
+        files: FileHistory,
     ) -> io::Result<Option<Arc<Self>>> {
         let Some(salt) = state.get().intents else {
             return Ok(None);
@@ -78,7 +78,7 @@ impl Tracker {
                 // Files that were copied while in use may not fit together. They may also be old,
                 // and a jump would hide that from every controller and replica that saw a later
                 // position.
-                let jump = if files == FileEvidence::Replaced {
+                let jump = if files == FileHistory::Replaced {
                     0
                 } else {
                     SEQUENCE_JUMP

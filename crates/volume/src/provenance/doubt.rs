@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Position};
 
-use crate::fingerprint::{
-    Caches, FileEvidence, Fingerprint, has_latest_writes, was_state_restored_in_place,
+use super::fingerprint::{
+    Caches, FileHistory, Fingerprint, has_latest_writes, was_state_restored_in_place,
     was_state_restored_since_creation,
 };
 use crate::state::{IDENTITY_FILE, Identity, STATE_FILE};
@@ -60,7 +60,7 @@ pub(crate) struct DoubtFile {
     /// Held while the file is written.
     slot: Mutex<LazySlot<Contents>>,
     /// What had happened to the files when the copy was opened.
-    evidence: FileEvidence,
+    evidence: FileHistory,
     /// See [`DoubtFile::evidence_on_writes`].
     has_latest_writes: bool,
     /// See [`DoubtFile::was_only_image_replaced`].
@@ -96,27 +96,27 @@ impl DoubtFile {
         let fingerprint = Fingerprint::take(&**directory, identity);
         // A new copy has no fingerprint yet.
         let compare = |stored: Option<Contents>| {
-            stored.map_or(FileEvidence::Remounted, |stored| {
+            stored.map_or(FileHistory::Remounted, |stored| {
                 stored.fingerprint.compare(&fingerprint)
             })
         };
         let is_restored = match compare(stored) {
-            FileEvidence::Untouched => was_state_restored_in_place(&**directory),
-            FileEvidence::Remounted => {
+            FileHistory::Untouched => was_state_restored_in_place(&**directory),
+            FileHistory::Remounted => {
                 stored.is_some() && was_state_restored_since_creation(&**directory)
             }
-            FileEvidence::Replaced => false,
+            FileHistory::Replaced => false,
         };
         if is_restored {
             let erased = stored.insert(Contents::default());
             slot.store(&**directory, Path::new(DOUBT_FILE), erased)?;
         }
         let evidence = compare(stored);
-        let was_only_image_replaced = evidence == FileEvidence::Replaced
+        let was_only_image_replaced = evidence == FileHistory::Replaced
             && stored.is_some_and(|stored| stored.fingerprint.has_same_identity(&fingerprint))
             && !was_state_restored_in_place(&**directory);
         let has_other_image = stored.is_some_and(|it| it.fingerprint.has_other_image(&fingerprint));
-        let mut trusted = stored.filter(|_| evidence == FileEvidence::Untouched);
+        let mut trusted = stored.filter(|_| evidence == FileHistory::Untouched);
         let is_retired = fits_retirement(&**directory, identity);
         if !is_retired && directory.metadata(Path::new(RETIRED_FILE)).is_some() {
             // The image may have been overwritten in place, which its fingerprint does not show.
@@ -141,15 +141,15 @@ impl DoubtFile {
     }
 
     /// Returns what had happened to the copy's files when it was opened.
-    pub(crate) fn evidence(&self) -> FileEvidence {
+    pub(crate) fn evidence(&self) -> FileHistory {
         self.evidence
     }
 
     /// Like [`DoubtFile::evidence`], for just the files that hold the guest's writes. A fingerprint cannot tell a
     /// `chown` from a restore, but the last process's witness can vouch for those files.
-    pub(crate) fn evidence_on_writes(&self) -> FileEvidence {
+    pub(crate) fn evidence_on_writes(&self) -> FileHistory {
         match self.evidence {
-            FileEvidence::Replaced if self.has_latest_writes => FileEvidence::Remounted,
+            FileHistory::Replaced if self.has_latest_writes => FileHistory::Remounted,
             evidence => evidence,
         }
     }
@@ -168,10 +168,10 @@ impl DoubtFile {
     /// Stores that the files were overwritten from outside, although their fingerprint does not show it.
     pub(crate) fn note_replacement(&mut self) -> io::Result<()> {
         self.has_latest_writes = false;
-        if self.evidence != FileEvidence::Replaced {
+        if self.evidence != FileHistory::Replaced {
             let (slot, erased) = (self.slot.get_mut(), Contents::default());
             slot.store(&*self.directory, Path::new(DOUBT_FILE), &erased)?;
-            self.evidence = FileEvidence::Replaced;
+            self.evidence = FileHistory::Replaced;
             *self.ends_at.get_mut() = None;
         }
         Ok(())
@@ -250,7 +250,7 @@ impl DoubtFile {
     pub(crate) fn forget_image(&self) -> io::Result<()> {
         let (directory, name) = (&*self.directory, Path::new(DOUBT_FILE));
         match self.evidence {
-            FileEvidence::Replaced => Slot::create(directory, name, &Contents::default()).map(drop),
+            FileHistory::Replaced => Slot::create(directory, name, &Contents::default()).map(drop),
             _ => directory.remove(name),
         }
     }
@@ -267,7 +267,7 @@ impl DoubtFile {
                 fingerprint,
                 ends_at,
             },
-            None if self.evidence == FileEvidence::Replaced => return Ok(()),
+            None if self.evidence == FileHistory::Replaced => return Ok(()),
             None => Contents {
                 fingerprint: fingerprint.remounted(),
                 ..Contents::default()

@@ -14,7 +14,7 @@ use crate::tracking::LOG_FILE;
 
 /// What a copy's files say about what happened to them since they were last known to be current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FileEvidence {
+pub(crate) enum FileHistory {
     /// They are the same files in the same mount, and nothing else has rewritten them. Only the
     /// agent's process has ended, so they were not rolled back.
     Untouched,
@@ -113,13 +113,13 @@ impl Fingerprint {
     }
 
     /// What has happened to the files since this fingerprint was taken, given the one of `now`.
-    pub(crate) fn compare(&self, now: &Self) -> FileEvidence {
+    pub(crate) fn compare(&self, now: &Self) -> FileHistory {
         if self.files != now.files {
-            FileEvidence::Replaced
+            FileHistory::Replaced
         } else if self.mount.is_some() && self.mount == now.mount {
-            FileEvidence::Untouched
+            FileHistory::Untouched
         } else {
-            FileEvidence::Remounted
+            FileHistory::Remounted
         }
     }
 }

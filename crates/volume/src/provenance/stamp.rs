@@ -12,12 +12,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Position, Sequence, Validity};
 
-use crate::doubt::DoubtFile;
-use crate::fingerprint::{Caches, FileEvidence};
+use super::closed;
+use super::doubt::DoubtFile;
+use super::fingerprint::{Caches, FileHistory};
 use crate::notes::NotesFile;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State};
 use crate::storage::{Directory, FileTime, is_earlier, is_same_moment};
-use crate::volume::closed_image;
 
 /// What a state file says about the image beside it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +115,7 @@ impl ImageStamp {
         let epoch = state.epochs.won;
         // A replica whose files were replaced is compared with its owner instead.
         let owns_image = epoch > Epoch::UNINITIALIZED && (!identity.is_in_place() || is_backdated);
-        if doubt.evidence_on_writes() != FileEvidence::Replaced || !owns_image {
+        if doubt.evidence_on_writes() != FileHistory::Replaced || !owns_image {
             return Ok(None);
         }
         let no_write = Position {
@@ -129,7 +129,7 @@ impl ImageStamp {
         Ok(match (self, seen) {
             _ if was_open && (doubt.has_other_image || has_sync_standby) => Some(no_write),
             (Self::TrustedUpTo(position), _) => Some(position),
-            _ if predates_stamps && !closed_image::is_as_closed(&**directory, identity)? => {
+            _ if predates_stamps && !closed::is_as_closed(&**directory, identity)? => {
                 Some(no_write)
             }
             (_, Some((now, then))) if now.was_put_back_since(&then) => Some(no_write),

@@ -28,7 +28,7 @@ struct ClosedImage {
 
 /// How an image differs from what its copy left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Edit {
+pub(crate) enum Edit {
     /// It does not.
     Unchanged,
     /// It has been written since.
@@ -47,7 +47,7 @@ fn describe(directory: &dyn Directory, identity: &Identity, state: &State) -> Op
 }
 
 /// The time of the open image's last write, if it has been deleted or another file has replaced it. It blocks.
-pub(super) fn last_write_if_deleted(
+pub(crate) fn last_write_if_deleted(
     directory: &dyn Directory,
     identity: &Identity,
     image: &Image,
@@ -63,7 +63,7 @@ pub(super) fn last_write_if_deleted(
 }
 
 /// Describes the image of a copy that has been closed. Nothing may write to it any more.
-pub(super) fn store(
+pub(crate) fn store(
     directory: &dyn Directory,
     identity: &Identity,
     state: &State,
@@ -93,7 +93,7 @@ pub(crate) fn is_as_closed(directory: &dyn Directory, identity: &Identity) -> io
 }
 
 /// Returns what has been done to the image alone since the copy was closed, if that can be told.
-pub(super) fn find_edit(
+pub(crate) fn find_edit(
     directory: &dyn Directory,
     identity: &Identity,
     state: &State,
@@ -113,7 +113,7 @@ pub(super) fn find_edit(
 }
 
 /// Durably removes the description, which must happen before the image is written.
-pub(super) fn forget(directory: &dyn Directory) -> io::Result<()> {
+pub(crate) fn forget(directory: &dyn Directory) -> io::Result<()> {
     if directory.open(Path::new(CLOSED_FILE))?.is_some() {
         directory.remove(Path::new(CLOSED_FILE))?;
         directory.sync()?;
