@@ -21,6 +21,13 @@ In the harmless twin the guest wrote those very bytes to the block, and the powe
 So a block can be checked only if something durable says that nobody was writing it. The way out is a sync before each write to a block that has a checksum. A disk with a replica has that, for each batch, so only its last 2 s of writes are unchecked.
 A lone disk pays one sync for a whole region instead. That part is a trade and no proof, and [checksums.md](checksums.md#the-options) has its options.
 
+## An older image that is written without truncation
+
+`dd conv=notrunc` changes only the image's bytes and its time, and so does a guest's write. In the harmless twin the guest wrote the old contents back just before a power cut, and had not flushed them. The drive holds the same in both histories, in every block
+that was open. The other blocks fail their checksums, and a sample of the last flushed writes usually has the copy quarantined. The way out is again a sync before each write. [A seal](provenance.md) catches the programs that truncate.
+
+After a mere kill, shared memory could tell the two apart if it held each write's checksum. It holds only the blocks' numbers, so that case is open and not proved.
+
 ## History 1
 
 TCP gives the agent no name for the process behind a connection. A proxy that is alive and delivers a dead guest's write late looks exactly like a live guest that has just made it. A Unix socket names the process, and a new attachment has another export, so neither has the problem.

@@ -1,6 +1,6 @@
 # A flipped bit passed for a rollback
 
-Date: 2027-01-09. Found by: independent testing of the checksums. Status: fixed unless the guest was writing at the crash.
+Date: 2027-01-09. Found by: independent testing of the checksums. Status: fixed. If the guest was writing at the crash, the copy is still quarantined.
 
 **How it showed.** A bit flipped in the block that a lone disk's guest had written last, and the power was cut. The copy was quarantined, as at 805ffc35, and `disk recover` from it served the damage.
 
@@ -15,4 +15,8 @@ checksum. And no block is unproven, so even an older image that a wrong clock ha
 **Cost.** `sums.log` is read twice when a sample is wrong.
 
 **What remains.** A crash leaves the blocks that the guest was writing unproven, and the image's time later than the log's. An older image that was copied over the same file then looks just like damage, and its unproven blocks would be
-served as they are. So that copy is still quarantined. Its checksums could be kept, but `disk recover` from a real rollback would then fail at every old block. The files hold nothing that tells the two apart, so one of those recoveries must suffer. That was not tried. The story's argument `busy` is expected to fail.
+served as they are. So that copy is still quarantined.
+
+It now keeps its checksums, and the wrong sample's block is listed as damaged even if the crash has cost it its own. So `disk recover` gives an error for just that block. A recovery from a real rollback would then fail at every old block,
+so the checksums still go if [other evidence](../provenance.md) shows that a program has put the image back. The tests are `a_quarantined_copy_keeps_its_checksums_and_its_wrong_sample_stays_bad`, and the story with `busy`. That story used to
+count any quarantine as the defect. It now accepts one, and checks every block of the recovered disk.

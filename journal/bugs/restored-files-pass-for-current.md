@@ -1,6 +1,6 @@
 # Restored files passed for current
 
-Date: 2027-01-09. Status: fixed, but for an image that alone is overwritten after a crash. Found by a review of the known issues.
+Date: 2027-01-09. Status: fixed, but for [a program that does not truncate](../limits.md#an-older-image-that-is-written-without-truncation). Found by a review of the known issues.
 
 ## How it showed
 
@@ -25,14 +25,14 @@ The story with `seconds`, `unstamped` and `forgotten`, `a_time_in_whole_seconds_
 
 A stopped agent's files that are moved with a plain `tar` or `scp -p` need `disk force-start`, unless a sync standby rebuilds them. So do files that a backup program gives rounded times after reading them all.
 
-## What remains
+## An image that alone is overwritten after a crash
 
-After a crash, a program writes an older image into the same file, with a new time or one in the second of the last write, and touches nothing else. The copy keeps its checksums, so they judge most old blocks. Those that the crash has left open are served as they are:
+After a crash, a program writes an older image into the same file, with a new time or one in the second of the last write, and touches nothing else. The copy keeps its checksums, so they judge most old blocks. Those that the crash has left open were served as they are:
 the writes of the last 2 s, or of a lone disk's last 32 s. The story shows that with `edited`.
 
-None of these options was built. Each was given up on paper, so this is no proof.
+The image now has [a seal](../provenance.md), which is the third option here. `an_older_image_that_alone_is_copied_over_a_killed_owners_is_noticed` tests it. The others were not built.
 
-| option | why not |
+| option | drawback |
 | --- | --- |
 | Accuse an image that was written long after the agent's last sign of life | A step of the clock would make a sound disk wait after a plain crash. |
 | Note in shared memory when the last write ended | It says nothing after a power cut, or if a write was under way, and a busy disk always has one. |

@@ -163,6 +163,11 @@ pub trait File: Debug + Send + Sync {
         false
     }
 
+    /// Whether `bytes`, which lie past the file's end, have been allocated. Fails if the file system does not tell.
+    fn is_allocated_past_end(&self, _bytes: &ByteRange) -> io::Result<bool> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Whether another file may share any block of `bytes`, so that a write to it needs free space.
     fn is_shared(&self, _bytes: &ByteRange) -> bool {
         false

@@ -80,6 +80,8 @@ pub struct Image {
     /// Whether `changes` may be present, so that no other write takes its lock.
     is_migrating: AtomicBool,
     is_drive_slow: AtomicBool,
+    /// Whether the file has a [seal](crate::provenance::seal), which is no part of the disk.
+    is_sealed: AtomicBool,
     /// Present while an owner keeps pins. The lock is never held over I/O.
     preserver: Mutex<Option<Weak<dyn Preserver>>>,
 }
@@ -105,6 +107,7 @@ impl Image {
             changes: Mutex::default(),
             is_migrating: false.into(),
             is_drive_slow: false.into(),
+            is_sealed: false.into(),
             preserver: Mutex::default(),
         }
     }
@@ -176,10 +179,15 @@ impl Image {
         self.size_bytes.fetch_max(size_bytes, Ordering::Release);
     }
 
+    pub(crate) fn set_sealed(&self, is_sealed: bool) {
+        self.is_sealed.store(is_sealed, Ordering::Relaxed);
+    }
+
     /// Returns the space that the image takes on its file system, or 0 if that cannot be found out.
     pub fn allocated_bytes(&self) -> u64 {
+        let seal_bytes = BLOCK_BYTES * u64::from(self.is_sealed.load(Ordering::Relaxed));
         match self.file.allocated_bytes() {
-            Ok(bytes) => bytes.min(self.size_bytes()),
+            Ok(bytes) => bytes.saturating_sub(seal_bytes).min(self.size_bytes()),
             Err(error) => {
                 tracing::debug!(%error, "cannot find out how much space an image takes");
                 0

@@ -13,7 +13,7 @@ use tidewater_ownership::{
 };
 
 use crate::error::{Corruption, VolumeError};
-use crate::provenance::{Caches, DoubtFile, ImageStamp};
+use crate::provenance::{Caches, ImageStamp};
 pub(crate) use crate::storage::IDENTITY_FILE;
 use crate::storage::{Directory, Slot, Witness, Word, reuse_or_create};
 
@@ -204,6 +204,15 @@ impl State {
     }
 }
 
+/// What the state file holds when its copy is opened.
+pub(crate) struct StoredState<'a> {
+    pub state: State,
+    pub stamp: ImageStamp,
+    pub predates_stamps: bool,
+    pub witness: &'a Witness,
+    pub caches: Caches,
+}
+
 /// The state file, and its last durable contents. Reading them never waits for a sync.
 #[derive(Debug)]
 pub(crate) struct StateFile {
@@ -248,11 +257,12 @@ impl StateFile {
         slot.store_anywhere(directory, name, &stored)
     }
 
-    /// Opens the file, and replaces its stamp with what follows from it. Call this before the image is opened.
+    /// Opens the file, and renews its stamp. Call this before the image is opened. `limit_of_trust` is shown what the file
+    /// held, and returns the position after which the image may lack writes, if there is one.
     pub(crate) fn open(
         directory: &Arc<dyn Directory>,
         identity: &Identity,
-        doubt: &mut DoubtFile,
+        limit_of_trust: impl FnOnce(&StoredState) -> io::Result<Option<Position>>,
     ) -> io::Result<Self> {
         let (
             mut slot,
@@ -281,13 +291,14 @@ impl StateFile {
         if has_marker || losses.iter().any(|loss| witness.get(*loss) != 0) {
             state.cache = Cache::Lost;
         }
-        if state.epochs.won > Epoch::UNINITIALIZED {
-            doubt.hear(&witness, identity, caches);
-        }
-        let predates_stamps = slot.has_older_format();
-        if let Some(position) =
-            stamp.limit_of_trust(directory, identity, &state, caches, doubt, predates_stamps)?
-        {
+        let stored = StoredState {
+            state,
+            stamp,
+            predates_stamps: slot.has_older_format(),
+            witness: &witness,
+            caches,
+        };
+        if let Some(position) = limit_of_trust(&stored)? {
             stamp = ImageStamp::TrustedUpTo(position);
             state.cache = Cache::Lost;
         }

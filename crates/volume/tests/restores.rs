@@ -133,6 +133,82 @@ fn a_backup_that_is_written_into_the_same_files_is_noticed() {
 }
 
 #[test]
+fn an_older_image_that_alone_is_copied_over_a_killed_owners_is_noticed() {
+    let site = Site::new(false, ":", End::Killed);
+
+    site.run("cp backup/image host/image");
+
+    assert!(!site.claims_all());
+}
+
+#[test]
+fn a_seal_survives_trims_and_growth_and_takes_none_of_the_disks_space() {
+    let site = Site::new(false, ":", End::Killed);
+    for size_bytes in [2 << 20, 200 << 30] {
+        let owner = Arc::new(site.open());
+        owner.grow(size_bytes).unwrap();
+        owner.accept_new_attributes().unwrap();
+        owner.write_blocking(&WriteOp::zero(0..size_bytes)).unwrap();
+        owner.flush().unwrap();
+        assert_eq!(owner.image().allocated_bytes(), 0);
+        drop(owner);
+        assert!(!site.open().is_in_doubt());
+    }
+
+    site.run("truncate -s 0 host/image; truncate -s 200G host/image");
+
+    assert!(site.open().is_in_doubt());
+}
+
+#[test]
+fn checksums_outlast_new_attributes_and_known_damage_outlasts_a_restore() {
+    let move_files = "cp -aT host backup; rm -r host; mv backup host";
+    for (end, script, keeps_checksums) in [
+        (End::Stopped, "chmod -R g+r host", true),
+        (End::Killed, "chmod -R g+r host", true),
+        (End::Stopped, move_files, true),
+        (End::Killed, move_files, false),
+        (
+            End::Stopped,
+            "cp -rT host backup; cp -rT backup host",
+            false,
+        ),
+        (
+            End::Stopped,
+            "cp -a early.log host/sums.log; chmod -R g+r host",
+            false,
+        ),
+    ] {
+        let site = Site::new(false, ":", End::Killed);
+        let owner = Arc::new(site.open());
+        let sums = Arc::clone(owner.image().checksums().unwrap());
+        sums.start();
+        while sums.has_unproven_blocks() {
+            sums.prove_some().unwrap();
+        }
+        sums.keep_up().unwrap();
+        site.run("for block in 2 3; do printf x | dd of=host/image bs=4096 seek=$block conv=notrunc,fsync status=none; done");
+        owner.image().read(8192..8704).unwrap_err();
+        site.run("cp -a host/sums.log early.log");
+        let data = vec![9; 4096].into();
+        (owner.write_blocking(&WriteOp::Data { offset: 0, data })).unwrap();
+        sums.keep_up().unwrap();
+        if end == End::Stopped {
+            owner.close().unwrap();
+        }
+        drop((owner, sums));
+
+        site.run(script);
+
+        for _ in 0..2 {
+            let owner = site.open();
+            let fails = [0, 2, 3].map(|it| owner.image().read(it * 4096..it * 4096 + 512).is_err());
+            assert_eq!(fails, [false, true, keeps_checksums], "{end:?}, {script}");
+        }
+    }
+}
+
+#[test]
 fn a_log_that_was_copied_last_vouches_for_no_older_image() {
     let site = Site::new(true, "cp -a host/state backup", End::Killed);
 

@@ -3,7 +3,7 @@
 - `seconds`: a plain `tar` copies the image, the guest writes within the same second, the agent stops, and `tar` copies the other files.
 - `unstamped`: the same with exact times, under version 9, whose files had no stamp. With `store`, that backup becomes a sample.
 - `forgotten`: the same with exact times, and the registry is lost too, so only the copy's own files know of the write.
-- `edited`: the agent is killed, and a plain `cp` writes only the older image into the same file.
+- `edited`: the agent is killed, and a plain `cp` writes only the older image into the same file. With `notrunc` it is `dd conv=notrunc`, which is a limit.
 
 With `standby` the disk has a sync standby. With `control` the image is copied after the write, with its exact time, and must be served."""
 
@@ -75,7 +75,8 @@ if "edited" in sys.argv:
     time.sleep(0.5)
     buffers.kill_agent()
     if not IS_CONTROL:
-        drive.sh(f"cp {BACKUP}/copies/*/image.raw {image}")
+        (older,) = glob.glob(f"{BACKUP}/copies/*/image.raw")
+        drive.sh(f"dd if={older} of={image} bs=1M conv=notrunc" if "notrunc" in sys.argv else f"cp {older} {image}")
 else:
     rig.agents["ash"]["p"].terminate()
     assert rig.agents["ash"]["p"].wait() == 0

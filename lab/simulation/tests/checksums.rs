@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tidewater_ownership::CopyId;
+use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Validity};
 use tidewater_simulation::{
     Disk, Fault, SilentFault, explore, explore_backups, explore_common_points,
     explore_early_writes, explore_growth, explore_owner_rollback, explore_returns, new_identity,
@@ -412,6 +412,35 @@ fn known_damage_outlasts_damage_to_the_checksums_log_unless_it_has_been_overwrit
             host.prove();
             let wrong = Vec::from_iter(host.blocks().filter(|it| host.read(*it).is_err()));
             assert_eq!(wrong, [1]);
+        }
+    });
+}
+
+#[test]
+fn a_quarantined_copy_keeps_its_checksums_and_its_wrong_sample_stays_bad() {
+    seeds(0..50, || {
+        let mut host = Host::filled();
+        host.volume.stop_tracking_if_unused().unwrap();
+        let won = Epoch(1);
+        let epochs = DurableEpochs {
+            won,
+            asked: won,
+            ..Default::default()
+        };
+        host.volume.persist_epochs(epochs).unwrap();
+        host.volume.gate().open();
+        host.overwrite(1);
+        host.volume.bump_durable_sequence().unwrap();
+        host.flip(1);
+        host.flip(2012);
+        for _ in 0..2 {
+            host.crash();
+            assert_eq!(host.volume.epochs().validity, Validity::Quarantined);
+            let wrong = Vec::from_iter(host.blocks().filter(|it| host.read(*it).is_err()));
+            assert!(
+                wrong.starts_with(&[1]) && wrong.iter().all(|it| [1, 2012].contains(it)),
+                "{wrong:?}"
+            );
         }
     });
 }

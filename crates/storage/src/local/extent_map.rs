@@ -8,6 +8,8 @@ use std::fs;
 use std::io;
 use std::os::fd::AsRawFd;
 
+use rustix::process::{Resource, getrlimit};
+
 use crate::units::ByteRange;
 
 /// `FS_IOC_FIEMAP`.
@@ -59,6 +61,35 @@ pub(super) fn data_end(file: &fs::File, bytes: &ByteRange) -> Option<u64> {
 /// Returns whether any of `bytes` has blocks, written or not, as far as the file system tells.
 pub(super) fn takes_space(file: &fs::File, bytes: &ByteRange) -> bool {
     extents(file, bytes).is_some_and(|mut found| found.next().is_some())
+}
+
+/// Like [`takes_space`], but fails if the file system does not tell. A tmpfs has no map, and tells by its pages.
+pub(super) fn is_allocated(file: &fs::File, bytes: &ByteRange) -> io::Result<bool> {
+    /// `cachestat`, which has this number on every architecture since Linux 6.5.
+    const CACHESTAT: libc::c_long = 451;
+    if rustix::fs::fstatfs(file)?.f_type != libc::TMPFS_MAGIC {
+        return Ok(ask(file, bytes)?.next().is_some());
+    }
+    // Allocating past this limit would kill the process there, even if the file keeps its length.
+    if getrlimit(Resource::Fsize).current.is_some() {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    let (range, mut pages) = ([bytes.start, bytes.end - bytes.start], [0_u64; 5]);
+    // SAFETY: the call reads only `range` and writes only `pages`, which have the layouts of the kernel's structs.
+    if unsafe {
+        libc::syscall(
+            CACHESTAT,
+            file.as_raw_fd(),
+            &raw const range,
+            &raw mut pages,
+            0,
+        )
+    } != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    let [in_memory, _, _, in_swap, _] = pages;
+    Ok(in_memory + in_swap > 0)
 }
 
 /// Returns whether any block of `bytes` is shared with another file, as far as the file system tells.

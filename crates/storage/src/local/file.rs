@@ -378,6 +378,10 @@ impl File for LocalFile {
         extent_map::takes_space(&self.plain, bytes)
     }
 
+    fn is_allocated_past_end(&self, bytes: &ByteRange) -> io::Result<bool> {
+        extent_map::is_allocated(&self.plain, bytes)
+    }
+
     fn is_shared(&self, bytes: &ByteRange) -> bool {
         extent_map::is_shared(&self.plain, bytes)
     }

@@ -532,6 +532,10 @@ impl File for Checksums {
         self.file.drive_cache()
     }
 
+    fn is_allocated_past_end(&self, bytes: &ByteRange) -> io::Result<bool> {
+        self.file.is_allocated_past_end(bytes)
+    }
+
     fn takes_space(&self, bytes: &ByteRange) -> bool {
         self.file.takes_space(bytes)
     }

@@ -18,6 +18,7 @@ use super::damage::DamagedBlocks;
 use super::sums::{Sums, SumsChange};
 use super::{DRAFT_FILE, LOG_FILE, RETIRED_FILE, remove_files};
 use crate::error::{Corruption, VolumeError};
+use crate::provenance::seal;
 use crate::storage::{
     Directory, File, Reader, Writer, is_corrupt, is_media_error, is_out_of_space, read_around,
     sync_and_evict,
@@ -81,7 +82,7 @@ impl Log {
         };
         // The last entry may be only in the page cache.
         sync_and_evict(&*file)?;
-        let (mut reader, salt) = reader_of(file)?;
+        let (mut reader, salt) = reader_of(Arc::clone(&file))?;
         let mut end = LogEnd { salt, entries: 0 };
         let (mut sums, mut opened) = (Sums::default(), Runs::new());
         let (mut last, mut summary_bytes) = (None, None);
@@ -108,6 +109,7 @@ impl Log {
             writer => writer?,
         };
         writer.set_reserve(None);
+        seal::put_on(&*file, 0);
         Ok(Some((
             Self::Open {
                 writer,
@@ -275,7 +277,9 @@ fn write_draft(
     entries: impl IntoIterator<Item = SumsEntry>,
 ) -> io::Result<(Writer, u64)> {
     let (draft, salt) = (Path::new(DRAFT_FILE), directory.salt()?);
-    let mut writer = Writer::new(directory.create(draft)?, salt);
+    let file = directory.create(draft)?;
+    seal::put_on(&*file, 0);
+    let mut writer = Writer::new(file, salt);
     write(directory, &mut writer, entries).inspect_err(|_| drop(directory.remove(draft)))?;
     Ok((writer, salt))
 }

@@ -43,10 +43,11 @@ pub(crate) use self::state::Intent;
 use self::state::State;
 use self::sums::{Sums, SumsChange};
 pub(crate) use self::table::sums_of;
-use self::upkeep::Upkeep;
+use self::upkeep::{Upkeep, entries_of};
 use self::written::Written;
 use crate::error::VolumeError;
 use crate::image::Image;
+use crate::provenance::seal;
 use crate::state::Identity;
 use crate::storage::{
     Directory, File, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space, unblock,
@@ -54,7 +55,7 @@ use crate::storage::{
 use crate::units::{BlockRange, BlockSet, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
 
-const LOG_FILE: &str = "sums.log";
+pub(crate) const LOG_FILE: &str = "sums.log";
 const DRAFT_FILE: &str = "sums.new";
 const RETIRED_FILE: &str = "sums.old";
 const TABLE_FILE: &str = "sums";
@@ -169,7 +170,7 @@ impl Checksums {
 
     /// Whether the `wrong` bytes of the closed image in `file` are its drive's damage, and no sign of an older image.
     ///
-    /// Their contents cannot tell. But no program has written to the image if its last change is earlier than
+    /// Their contents cannot tell. But no program has written to the image if its last write is earlier than
     /// the log's. Should the clock mislead, every block has a checksum, so no older one is served. It blocks.
     #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub(crate) fn explain(
@@ -180,7 +181,7 @@ impl Checksums {
     ) -> io::Result<bool> {
         let log = directory.metadata(Path::new(LOG_FILE));
         let times = directory.metadata(&identity.image).zip(log);
-        if times.is_none_or(|(image, log)| image.changed >= log.modified) {
+        if times.is_none_or(|(image, log)| image.modified >= log.modified) {
             return Ok(false);
         }
         let sums = Self::open(directory, &identity.name, Arc::clone(file))?;
@@ -189,6 +190,46 @@ impl Checksums {
             read.is_ok_and(|(_, found, right)| found != right)
         };
         Ok(wrong.iter().all(fails_check) && !sums.has_unproven_blocks())
+    }
+
+    /// Durably lists the `wrong` bytes of the closed image in `file` as damaged, also where they have no checksums. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
+    pub(crate) fn list_as_damaged(
+        directory: &Arc<dyn Directory>,
+        identity: &Identity,
+        file: &Arc<dyn File>,
+        wrong: &[ByteRange],
+    ) -> io::Result<()> {
+        let sums = Self::open(directory, &identity.name, Arc::clone(file))?;
+        if !sums.is_started() {
+            return Ok(());
+        }
+        for block in wrong
+            .iter()
+            .flat_map(|it| BlockRange::covering(it.clone()).pieces(1))
+        {
+            let (_, found, right) = block_on(sums.read_with_sums(block))?;
+            // Nobody knows what an unproven block should hold, except that it is not this.
+            let right = if found == right {
+                u32::from(found[0] == 0)
+            } else {
+                right[0]
+            };
+            sums.state.lock().note_damage(block.start, right);
+        }
+        let mut state = sums.state.lock();
+        state.confirmed = state.damaged.clone();
+        let (unproven, settlement) = (state.take_unlogged(), sums.settlement(&state));
+        let damaged = state.damaged.clone();
+        drop(state);
+        let entries = entries_of(unproven).chain([SumsEntry::Settled(settlement)]);
+        sums.append(&mut sums.log.lock(), entries.collect())?;
+        store_damage(&**directory, &damaged, false)
+    }
+
+    /// Whether the log is known to be the very file that was written here.
+    pub(crate) fn is_log_sealed(directory: &dyn Directory) -> io::Result<bool> {
+        Ok((directory.open(Path::new(LOG_FILE))?).is_some_and(|log| seal::is_on(&*log, 0)))
     }
 
     /// Durably removes the checksums of a closed image, which will be computed anew. What is known to be damaged stays so.
@@ -368,7 +409,7 @@ impl Checksums {
 }
 
 /// Durably removes those of `names` that exist.
-fn remove_files(directory: &dyn Directory, names: &[&str]) -> io::Result<()> {
+pub(crate) fn remove_files(directory: &dyn Directory, names: &[&str]) -> io::Result<()> {
     let mut has_removed = false;
     for name in names.iter().map(Path::new) {
         if directory.open(name)?.is_some() {

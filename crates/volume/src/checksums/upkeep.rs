@@ -217,7 +217,7 @@ impl Checksums {
         Ok(())
     }
 
-    fn settlement(&self, state: &State) -> Settlement {
+    pub(super) fn settlement(&self, state: &State) -> Settlement {
         Settlement {
             table_salt: self.table_salt,
             generation: state.generation,
@@ -528,7 +528,9 @@ impl Checksums {
     }
 }
 
-fn entries_of(changes: impl IntoIterator<Item = SumsChange>) -> impl Iterator<Item = SumsEntry> {
+pub(super) fn entries_of(
+    changes: impl IntoIterator<Item = SumsChange>,
+) -> impl Iterator<Item = SumsEntry> {
     let mut changes = changes.into_iter();
     std::iter::from_fn(move || {
         let some = Vec::from_iter(changes.by_ref().take(ENTRY_CHANGES_MAX));

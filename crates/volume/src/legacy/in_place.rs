@@ -17,7 +17,6 @@ use tidewater_ownership::{Epoch, Validity};
 use crate::crash;
 use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
-use crate::provenance::FileHistory;
 use crate::state::{Checkpoint, IDENTITY_FILE, Identity, State};
 use crate::storage::{Directory, File, Slot, is_corrupt};
 use crate::sync_counter;
@@ -174,9 +173,4 @@ pub(crate) fn is_open_in_qemu(error: &io::Error) -> bool {
         Some(VolumeError::CannotLock { cause, .. }) => is_open_in_qemu(cause),
         cause => matches!(cause, Some(VolumeError::OpenInQemu)),
     }
-}
-
-/// Whether the image is in place, and either it or the copy's directory was put back from a backup.
-pub(crate) fn may_be_out_of_step(identity: &Identity, evidence: FileHistory) -> bool {
-    identity.is_in_place() && evidence == FileHistory::Replaced
 }

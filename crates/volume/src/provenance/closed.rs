@@ -9,6 +9,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::Position;
 
+use crate::checksums;
 use crate::image::Image;
 use crate::state::{IDENTITY_FILE, Identity, State};
 use crate::storage::{
@@ -28,7 +29,7 @@ struct ClosedImage {
 
 /// How an image differs from what its copy left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Edit {
+pub(super) enum Edit {
     /// It does not.
     Unchanged,
     /// It has been written since.
@@ -86,30 +87,43 @@ fn load(directory: &dyn Directory) -> io::Result<Option<ClosedImage>> {
     }
 }
 
-/// Whether the image has the time that an orderly close has stored, in these files or in those that they were copied from.
-pub(crate) fn is_as_closed(directory: &dyn Directory, identity: &Identity) -> io::Result<bool> {
-    let both = load(directory)?.zip(directory.metadata(&identity.image));
-    Ok(both.is_some_and(|(then, now)| is_same_moment(now.modified, then.modified)))
+/// What an orderly close says about the files. After a crash, nothing here is true.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Closing {
+    /// Whether the image has the time that the close has stored, in these files or in those that they were copied from.
+    pub has_same_time: Option<bool>,
+    /// What has been done to the image, if the other files are still the ones that were closed together with it.
+    pub edit: Option<Edit>,
+    /// Whether the log of the checksums was written between the image's last write and the close.
+    pub has_last_sums_log: bool,
 }
 
-/// Returns what has been done to the image alone since the copy was closed, if that can be told.
-pub(crate) fn find_edit(
-    directory: &dyn Directory,
-    identity: &Identity,
-    state: &State,
-) -> io::Result<Option<Edit>> {
-    let Some((then, now)) = load(directory)?.zip(describe(directory, identity, state)) else {
-        return Ok(None);
-    };
-    let is_alone = then.identity == now.identity && then.position == now.position;
-    let edit = if is_same_time(now.modified, then.modified) {
-        Edit::Unchanged
-    } else if is_earlier(now.modified, then.modified) {
-        Edit::Older
-    } else {
-        Edit::Written
-    };
-    Ok(is_alone.then_some(edit))
+impl Closing {
+    pub(super) fn find(
+        directory: &dyn Directory,
+        identity: &Identity,
+        state: &State,
+    ) -> io::Result<Self> {
+        let Some((then, now)) = load(directory)?.zip(describe(directory, identity, state)) else {
+            return Ok(Self::default());
+        };
+        let is_alone = then.identity == now.identity && then.position == now.position;
+        let edit = if is_same_time(now.modified, then.modified) {
+            Edit::Unchanged
+        } else if is_earlier(now.modified, then.modified) {
+            Edit::Older
+        } else {
+            Edit::Written
+        };
+        let modified = |name| directory.metadata(Path::new(name)).map(|it| it.modified);
+        let times = modified(checksums::LOG_FILE).zip(modified(CLOSED_FILE));
+        Ok(Self {
+            has_same_time: Some(is_same_moment(now.modified, then.modified)),
+            edit: is_alone.then_some(edit),
+            has_last_sums_log: times
+                .is_some_and(|(log, close)| (now.modified..=close).contains(&log)),
+        })
+    }
 }
 
 /// Durably removes the description, which must happen before the image is written.

@@ -19,14 +19,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Epoch, Position};
 
-use super::fingerprint::{
-    Caches, FileHistory, Fingerprint, has_latest_writes, was_state_restored_in_place,
-    was_state_restored_since_creation,
-};
+use super::fingerprint::{FileHistory, Fingerprint, FingerprintFinding};
 use crate::state::{IDENTITY_FILE, Identity, STATE_FILE};
-use crate::storage::{
-    Directory, FileTime, LazySlot, Slot, Witness, Word, is_corrupt, is_same_time,
-};
+use crate::storage::{Directory, FileTime, LazySlot, Slot, is_corrupt, is_same_time};
 use crate::units::ByteRange;
 
 const DOUBT_FILE: &str = "doubt";
@@ -60,13 +55,7 @@ pub(crate) struct DoubtFile {
     /// Held while the file is written.
     slot: Mutex<LazySlot<Contents>>,
     /// What had happened to the files when the copy was opened.
-    evidence: FileHistory,
-    /// See [`DoubtFile::evidence_on_writes`].
-    has_latest_writes: bool,
-    /// See [`DoubtFile::was_only_image_replaced`].
-    was_only_image_replaced: bool,
-    /// Whether the image was another file than the one that was last known to be current.
-    pub(crate) has_other_image: bool,
+    history: FileHistory,
     /// [`Contents::ends_at`], once the stored fingerprint is known to be that of the open files.
     /// Reading this never waits for a sync.
     ends_at: Mutex<Option<Position>>,
@@ -85,38 +74,21 @@ fn fits_retirement(directory: &dyn Directory, identity: &Identity) -> bool {
 }
 
 impl DoubtFile {
-    /// Call before the state file is opened, since that erases a trace which this looks for.
-    pub(crate) fn open(directory: &Arc<dyn Directory>, identity: &Identity) -> io::Result<Self> {
-        let (slot, mut stored) = match Slot::open_and_rewrite(&**directory, Path::new(DOUBT_FILE)) {
+    /// Returns the file, and how its fingerprint differs from the present one. Call this before the state file is opened.
+    pub(super) fn open(
+        directory: &Arc<dyn Directory>,
+        identity: &Identity,
+    ) -> io::Result<(Self, FingerprintFinding)> {
+        let (slot, stored) = match Slot::open_and_rewrite(&**directory, Path::new(DOUBT_FILE)) {
             Ok(found) => found.unzip(),
             Err(error) if is_corrupt(&error) => (None, Some(Contents::default())),
             Err(error) => return Err(error),
         };
         let mut slot = LazySlot::from(slot);
         let fingerprint = Fingerprint::take(&**directory, identity);
-        // A new copy has no fingerprint yet.
-        let compare = |stored: Option<Contents>| {
-            stored.map_or(FileHistory::Remounted, |stored| {
-                stored.fingerprint.compare(&fingerprint)
-            })
-        };
-        let is_restored = match compare(stored) {
-            FileHistory::Untouched => was_state_restored_in_place(&**directory),
-            FileHistory::Remounted => {
-                stored.is_some() && was_state_restored_since_creation(&**directory)
-            }
-            FileHistory::Replaced => false,
-        };
-        if is_restored {
-            let erased = stored.insert(Contents::default());
-            slot.store(&**directory, Path::new(DOUBT_FILE), erased)?;
-        }
-        let evidence = compare(stored);
-        let was_only_image_replaced = evidence == FileHistory::Replaced
-            && stored.is_some_and(|stored| stored.fingerprint.has_same_identity(&fingerprint))
-            && !was_state_restored_in_place(&**directory);
-        let has_other_image = stored.is_some_and(|it| it.fingerprint.has_other_image(&fingerprint));
-        let mut trusted = stored.filter(|_| evidence == FileHistory::Untouched);
+        let found = stored.map(|it| it.fingerprint.compare(&fingerprint, &**directory));
+        let found = found.unwrap_or_default();
+        let mut trusted = stored.filter(|_| found.history == FileHistory::Untouched);
         let is_retired = fits_retirement(&**directory, identity);
         if !is_retired && directory.metadata(Path::new(RETIRED_FILE)).is_some() {
             // The image may have been overwritten in place, which its fingerprint does not show.
@@ -126,60 +98,27 @@ impl DoubtFile {
             }
             directory.remove(Path::new(RETIRED_FILE))?;
         }
-        Ok(Self {
+        let doubt = Self {
             directory: Arc::clone(directory),
             fingerprint: fingerprint.into(),
             sealed_bytes: OnceLock::new(),
             slot: Mutex::new(slot),
-            evidence,
-            has_latest_writes: false,
-            was_only_image_replaced,
-            has_other_image,
+            history: found.history,
             ends_at: Mutex::new(trusted.map(|stored| stored.ends_at)),
             is_retired: is_retired.into(),
-        })
+        };
+        Ok((doubt, found))
     }
 
-    /// Returns what had happened to the copy's files when it was opened.
-    pub(crate) fn evidence(&self) -> FileHistory {
-        self.evidence
-    }
-
-    /// Like [`DoubtFile::evidence`], for just the files that hold the guest's writes. A fingerprint cannot tell a
-    /// `chown` from a restore, but the last process's witness can vouch for those files.
-    pub(crate) fn evidence_on_writes(&self) -> FileHistory {
-        match self.evidence {
-            FileHistory::Replaced if self.has_latest_writes => FileHistory::Remounted,
-            evidence => evidence,
-        }
-    }
-
-    /// Asks `witness` about an owner's files. One that does not vouch for them now never will.
-    pub(crate) fn hear(&mut self, witness: &Witness, identity: &Identity, caches: Caches) {
-        self.has_latest_writes = caches.for_witness == Some(witness.get(Word::Files))
-            && has_latest_writes(&*self.directory, identity, witness);
-        if !self.has_latest_writes {
-            for word in [Word::Files, Word::ImageWritten, Word::LogWritten] {
-                witness.set(word, 0);
-            }
-        }
-    }
-
-    /// Stores that the files were overwritten from outside, although their fingerprint does not show it.
-    pub(crate) fn note_replacement(&mut self) -> io::Result<()> {
-        self.has_latest_writes = false;
-        if self.evidence != FileHistory::Replaced {
+    /// Stores that the files were overwritten from outside, unless their fingerprint shows that.
+    pub(super) fn note_replacement(&mut self) -> io::Result<()> {
+        if self.history != FileHistory::Replaced {
             let (slot, erased) = (self.slot.get_mut(), Contents::default());
             slot.store(&*self.directory, Path::new(DOUBT_FILE), &erased)?;
-            self.evidence = FileHistory::Replaced;
+            self.history = FileHistory::Replaced;
             *self.ends_at.get_mut() = None;
         }
         Ok(())
-    }
-
-    /// Returns whether another file had been put in the image's place, and the others had been left alone.
-    pub(crate) fn was_only_image_replaced(&self) -> bool {
-        self.was_only_image_replaced
     }
 
     /// Returns whether a copy at `position` is in doubt.
@@ -249,7 +188,7 @@ impl DoubtFile {
     /// follow. The copy is then in doubt, as after a reboot. The caller syncs the directory.
     pub(crate) fn forget_image(&self) -> io::Result<()> {
         let (directory, name) = (&*self.directory, Path::new(DOUBT_FILE));
-        match self.evidence {
+        match self.history {
             FileHistory::Replaced => Slot::create(directory, name, &Contents::default()).map(drop),
             _ => directory.remove(name),
         }
@@ -267,7 +206,7 @@ impl DoubtFile {
                 fingerprint,
                 ends_at,
             },
-            None if self.evidence == FileHistory::Replaced => return Ok(()),
+            None if self.history == FileHistory::Replaced => return Ok(()),
             None => Contents {
                 fingerprint: fingerprint.remounted(),
                 ..Contents::default()

@@ -13,16 +13,30 @@ use crate::storage::{Directory, FileTime, Witness, Word};
 use crate::tracking::LOG_FILE;
 
 /// What a copy's files say about what happened to them since they were last known to be current.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum FileHistory {
     /// They are the same files in the same mount, and nothing else has rewritten them. Only the
     /// agent's process has ended, so they were not rolled back.
     Untouched,
     /// They seem to be the same files, but the file system may have been mounted anew. A reboot and
     /// a power loss look like this, and so does a block device that was reverted to a snapshot.
+    #[default]
     Remounted,
     /// They were copied, or overwritten from outside.
     Replaced,
+}
+
+/// How the files differ from those that were last known to be current. A new copy has nothing to compare with.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct FingerprintFinding {
+    pub history: FileHistory,
+    /// Whether the files are the same, and something other than a write changed the state file last. That is the trace
+    /// of a tool such as `rsync --inplace`, which skips the identity file because its content is the same.
+    pub is_state_restored: bool,
+    /// Whether the image is known to be another file. A change of its owner or its label leaves it the same.
+    pub has_other_image: bool,
+    /// Whether the image has been replaced, and the other files have been left alone.
+    pub is_only_image_replaced: bool,
 }
 
 /// Identifies a copy's files, and the mount in which they were seen.
@@ -94,32 +108,41 @@ impl Fingerprint {
         }
     }
 
-    /// Whether the identity file is the same `now`, whatever has happened to the image.
-    pub(crate) fn has_same_identity(&self, now: &Self) -> bool {
-        let identity = |files: Files| (files.identity_inode, files.identity_changed);
-        self.files.map(identity) == now.files.map(identity)
-    }
-
     /// Whether at most the identity file's time of change is different `now`.
     pub(crate) fn has_same_files(&self, now: &Self) -> bool {
         let untimed = |files: Files| (files.identity_inode, files.image_inode, files.image_created);
         self.mount == now.mount && self.files.map(untimed) == now.files.map(untimed)
     }
 
-    /// Whether the image is known to be another file `now`. A change of its owner or its label leaves it the same.
-    pub(crate) fn has_other_image(&self, now: &Self) -> bool {
-        let image = |files: Files| (files.image_inode, files.image_created);
-        (self.files.zip(now.files)).is_some_and(|(then, now)| image(then) != image(now))
-    }
-
-    /// What has happened to the files since this fingerprint was taken, given the one of `now`.
-    pub(crate) fn compare(&self, now: &Self) -> FileHistory {
-        if self.files != now.files {
+    /// Compares this fingerprint with the one of `now`. Call this before the state file is opened, which erases a trace.
+    pub(super) fn compare(&self, now: &Self, directory: &dyn Directory) -> FingerprintFinding {
+        let history = if self.files != now.files {
             FileHistory::Replaced
         } else if self.mount.is_some() && self.mount == now.mount {
             FileHistory::Untouched
         } else {
             FileHistory::Remounted
+        };
+        let [state, identity_file] =
+            [STATE_FILE, IDENTITY_FILE].map(|it| directory.metadata(Path::new(it)));
+        let is_state_touched = state.is_some_and(|it| !it.was_last_written);
+        // A power cut can bring back the times which the state file had when it was renamed into place, just before the
+        // identity file.
+        let is_since_creation = state.map(|it| it.changed) > identity_file.map(|it| it.changed);
+        let identity = |files: Files| (files.identity_inode, files.identity_changed);
+        let image = |files: Files| (files.image_inode, files.image_created);
+        FingerprintFinding {
+            history,
+            is_state_restored: match history {
+                FileHistory::Untouched => is_state_touched,
+                FileHistory::Remounted => is_state_touched && is_since_creation,
+                FileHistory::Replaced => false,
+            },
+            has_other_image: (self.files.zip(now.files))
+                .is_some_and(|(then, now)| image(then) != image(now)),
+            is_only_image_replaced: history == FileHistory::Replaced
+                && self.files.map(identity) == now.files.map(identity)
+                && !is_state_touched,
         }
     }
 }
@@ -162,19 +185,4 @@ pub(crate) fn has_latest_writes(
     };
     !is_older(&identity.image, Word::ImageWritten)
         && !is_older(Path::new(LOG_FILE), Word::LogWritten)
-}
-
-/// Whether something other than a write changed the state file last. That is the trace of a tool
-/// such as `rsync --inplace`, which skips the identity file because its content is the same.
-pub(crate) fn was_state_restored_in_place(directory: &dyn Directory) -> bool {
-    directory
-        .metadata(Path::new(STATE_FILE))
-        .is_some_and(|state| !state.was_last_written)
-}
-
-/// Like [`was_state_restored_in_place`], after what may have been a power cut. That can bring back the times which
-/// the state file had when it was renamed into place, just before the identity file.
-pub(crate) fn was_state_restored_since_creation(directory: &dyn Directory) -> bool {
-    let changed = |name| directory.metadata(Path::new(name)).map(|it| it.changed);
-    was_state_restored_in_place(directory) && changed(STATE_FILE) > changed(IDENTITY_FILE)
 }

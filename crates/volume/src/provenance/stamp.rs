@@ -1,22 +1,16 @@
-//! Decides whether a copy's image may be older than its position says.
+//! The times of a copy's image, as they were when its state was last stored.
 //!
-//! A backup copies the image for minutes, and the other files afterwards. The agent may run all that time, or be stopped
-//! in between. So each state that a copy stores has a *stamp* with the time of its image's last write. No backup can part
-//! the two, because they are one value. The stamp costs no sync, so after a power cut the image's time may be behind it.
-//! `journal/bugs/review-1270-an-orderly-stop-vouched-for-an-older-image.md` goes through the cases.
+//! Invariant: the state file never vouches for writes that its image lacks. Suppose that a tool copies the image at 10:00
+//! and the state at 10:05. Restoring both loses five minutes of writes. So each state has a *stamp* with the time of its
+//! image's last write, which shows the older image. The stamp costs no sync, so after a power cut the image's time may be
+//! behind it. `journal/bugs/review-1270-an-orderly-stop-vouched-for-an-older-image.md` goes through the cases.
 
-use std::io;
 use std::path::Path;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{Epoch, Position, Sequence, Validity};
+use tidewater_ownership::{Position, Validity};
 
-use super::closed;
-use super::doubt::DoubtFile;
-use super::fingerprint::{Caches, FileHistory};
-use crate::notes::NotesFile;
-use crate::state::{Cache, IDENTITY_FILE, Identity, State};
+use crate::state::{IDENTITY_FILE, Identity, State};
 use crate::storage::{Directory, FileTime, is_earlier, is_same_moment};
 
 /// What a state file says about the image beside it.
@@ -55,21 +49,44 @@ impl SeenImage {
         })
     }
 
-    /// Whether a program has given the image an earlier time than it had `then`. A power cut or a clock that is set
-    /// back takes the time of change back too, which no program can.
-    fn was_backdated_since(&self, then: &Self) -> bool {
-        is_earlier(self.modified, then.modified) && self.changed > then.changed.max(then.modified)
+    fn compare(&self, then: &Self) -> StampFinding {
+        let has_same_time = is_same_moment(self.modified, then.modified);
+        StampFinding {
+            trusted_up_to: None,
+            is_backdated: is_earlier(self.modified, then.modified)
+                && self.changed > then.changed.max(then.modified),
+            is_copied: (self.inode, self.created) != (then.inode, then.created)
+                || !is_same_moment(self.identity_modified, then.identity_modified),
+            has_same_time,
+            has_new_attributes: self.changed != self.modified,
+        }
     }
+}
 
-    fn was_copied_since(&self, then: &Self) -> bool {
-        (self.inode, self.created) != (then.inode, then.created)
-            || !is_same_moment(self.identity_modified, then.identity_modified)
-    }
+/// How the image differs from its stamp. Without a stamp, nothing here is true.
+#[derive(Clone, Copy, Debug, Default)]
+#[expect(
+    clippy::struct_excessive_bools,
+    reason = "each is a finding of its own"
+)]
+pub(super) struct StampFinding {
+    /// What an earlier opening has stored in the place of the stamp.
+    pub trusted_up_to: Option<Position>,
+    /// Whether a program has given the image an earlier time. A power cut or a clock that is set back takes the time of
+    /// change back too, which no program can.
+    pub is_backdated: bool,
+    /// Whether the image is another file, or every file has been overwritten without its times.
+    pub is_copied: bool,
+    /// Whether the image has had no write since.
+    pub has_same_time: bool,
+    /// Whether the image's last change was no write.
+    pub has_new_attributes: bool,
+}
 
-    /// Whether another program has put an image here that is not known to be the one of `then`.
-    fn was_put_back_since(&self, then: &Self) -> bool {
-        self.was_backdated_since(then)
-            || (self.was_copied_since(then) && !is_same_moment(self.modified, then.modified))
+impl StampFinding {
+    /// Whether another program has put an image here that is not known to be the stamp's.
+    pub(super) fn shows_other_image(self) -> bool {
+        self.is_backdated || (self.is_copied && !self.has_same_time)
     }
 }
 
@@ -88,57 +105,18 @@ impl ImageStamp {
         }
     }
 
-    /// Returns the position after which an owner's image may lack writes, if there is one. This stamp was found with `state`, and
-    /// the agent must not have touched the image since. An image that was put back puts the copy in `doubt`.
-    pub(crate) fn limit_of_trust(
-        self,
-        directory: &Arc<dyn Directory>,
-        identity: &Identity,
-        state: &State,
-        caches: Caches,
-        doubt: &mut DoubtFile,
-        predates_stamps: bool,
-    ) -> io::Result<Option<Position>> {
-        let seen = match self {
-            Self::Seen(then) => SeenImage::now(&**directory, identity).zip(Some(then)),
-            _ => None,
-        };
-        let is_in_same_cache =
-            matches!(state.cache, Cache::Held(_)) && state.cache == caches.of_all;
-        // A tool that skips equal files may have left no other trace.
-        let is_backdated = seen.is_some_and(|(now, then)| now.was_backdated_since(&then))
-            // A power cut and a `chown` look the same, and an image that is in place has its sync counter for that.
-            && (!identity.is_in_place() || is_in_same_cache);
-        if is_backdated {
-            doubt.note_replacement()?;
+    /// Compares the image with this stamp. The agent must not have touched the image since the stamp was read.
+    pub(super) fn compare(self, directory: &dyn Directory, identity: &Identity) -> StampFinding {
+        match self {
+            Self::Absent => StampFinding::default(),
+            Self::Seen(then) => SeenImage::now(directory, identity)
+                .map(|now| now.compare(&then))
+                .unwrap_or_default(),
+            Self::TrustedUpTo(position) => StampFinding {
+                trusted_up_to: Some(position),
+                ..StampFinding::default()
+            },
         }
-        let epoch = state.epochs.won;
-        // A replica whose files were replaced is compared with its owner instead.
-        let owns_image = epoch > Epoch::UNINITIALIZED && (!identity.is_in_place() || is_backdated);
-        if doubt.evidence_on_writes() != FileHistory::Replaced || !owns_image {
-            return Ok(None);
-        }
-        let no_write = Position {
-            epoch,
-            sequence: Sequence::ZERO,
-        };
-        let was_open = state.cache != Cache::Empty;
-        // With a sync standby, a mere `chown` is reason enough, because a needless rebuild needs no operator.
-        let has_sync_standby =
-            (NotesFile::open(directory)?.get().replicas).may_have_trusted_tail(epoch);
-        Ok(match (self, seen) {
-            _ if was_open && (doubt.has_other_image || has_sync_standby) => Some(no_write),
-            (Self::TrustedUpTo(position), _) => Some(position),
-            _ if predates_stamps && !closed::is_as_closed(&**directory, identity)? => {
-                Some(no_write)
-            }
-            (_, Some((now, then))) if now.was_put_back_since(&then) => Some(no_write),
-            // The log may have been copied last, and the stamp says nothing of the batches that only it has.
-            (_, Some((now, _))) if was_open && now.changed != now.modified => {
-                Some(state.position())
-            }
-            _ => None,
-        })
     }
 }
 
@@ -165,8 +143,12 @@ mod tests {
         };
         let then = at(7, 700_000_123, 51);
         for inode in [7, 8] {
-            assert!(at(inode, 0, 90).was_put_back_since(&then));
-            assert!(!at(inode, 700_000_000, 90).was_put_back_since(&then));
+            assert!(at(inode, 0, 90).compare(&then).shows_other_image());
+            assert!(
+                !at(inode, 700_000_000, 90)
+                    .compare(&then)
+                    .shows_other_image()
+            );
         }
     }
 
@@ -188,7 +170,11 @@ mod tests {
             ("cp -r", image(8, 90, 90, 90), true),
             ("cp -r into the same files", image(7, 90, 90, 90), true),
         ] {
-            assert_eq!(now.was_put_back_since(&then), is_put_back, "{what}");
+            assert_eq!(
+                now.compare(&then).shows_other_image(),
+                is_put_back,
+                "{what}"
+            );
         }
     }
 }

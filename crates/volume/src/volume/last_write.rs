@@ -126,7 +126,7 @@ impl Volume {
 }
 
 /// Returns the sampled write, if `image` lacks it. What the image cannot read proves nothing.
-pub(super) fn lacking(directory: &dyn Directory, image: &Image) -> io::Result<Option<ByteRange>> {
+pub(crate) fn lacking(directory: &dyn Directory, image: &Image) -> io::Result<Option<ByteRange>> {
     let name = Path::new(LAST_WRITE_FILE);
     let stored = match Slot::<Option<HashedBlock>>::open(directory, name) {
         Err(error) if is_corrupt(&error) => {

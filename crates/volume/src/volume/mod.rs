@@ -5,7 +5,7 @@ mod backups;
 mod committing;
 mod image_file;
 mod interrupted;
-mod last_write;
+pub(crate) mod last_write;
 pub(crate) mod migration;
 mod missing_writes;
 mod sequence;
@@ -24,7 +24,6 @@ use tokio::sync::Semaphore;
 
 pub use self::backups::ChangedBlocks;
 use self::committing::Commits;
-use self::image_file::Fit;
 use self::last_write::LastWrite;
 pub use self::migration::Migration;
 pub use self::missing_writes::MissingWrites;
@@ -39,7 +38,7 @@ use crate::image::Image;
 use crate::io_wait::IoWaits;
 use crate::legacy::in_place;
 use crate::notes::NotesFile;
-use crate::provenance::{DoubtFile, FileHistory, closed};
+use crate::provenance::{self, DoubtFile, FileHistory, Fit, Verdict, closed};
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
 use crate::storage::{Directory, Piece, Slot, Witness, Word, block_on, free_memory};
@@ -223,32 +222,28 @@ impl Volume {
         in_place::tidy(&*directory);
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
-        let mut doubt = DoubtFile::open(&directory, &identity)?;
-        let state = Arc::new(StateFile::open(&directory, &identity, &mut doubt)?);
-        let (image, fit) = image_file::open(&directory, &identity, &state, &doubt)?;
+        let (state, doubt, evidence) = provenance::open_files(&directory, &identity)?;
+        let (image, verdict) = image_file::open(&directory, &identity, &state, evidence)?;
+        let Verdict {
+            files, writes, fit, ..
+        } = verdict;
         let notes = NotesFile::open(&directory)?;
         let is_live = state.get().epochs.validity == Validity::Live;
         image.set_thick(notes.get().provisioning.is_thick() && is_live);
         let replica = Replica::recover(&directory, identity.copy, &state, &image)?;
-        if doubt.evidence() == FileHistory::Replaced || fit != Fit::Matches {
+        if files == FileHistory::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
         }
-        if doubt.evidence() == FileHistory::Replaced {
+        if files == FileHistory::Replaced {
             replica.distrust_point()?;
         }
         let backpressure = Arc::new(Backpressure::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
         let unreadable = Arc::new(UnreadableBlocks::open(&directory, identity.disk)?);
         image.set_unreadable(&unreadable);
-        let tracker = Tracker::recover(
-            &directory,
-            &state,
-            &image,
-            &backpressure,
-            doubt.evidence_on_writes(),
-        )?;
+        let tracker = Tracker::recover(&directory, &state, &image, &backpressure, writes)?;
         if let Some(tracker) = &tracker {
-            if doubt.evidence() == FileHistory::Replaced {
+            if files == FileHistory::Replaced {
                 // Files that were copied while in use may not fit together either, so no backlog is trusted.
                 tracker.retain_peer_trackers(&[])?;
             } else if fit == Fit::Unproven {
