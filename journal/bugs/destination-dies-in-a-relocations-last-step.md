@@ -1,11 +1,15 @@
 # A destination that dies in a relocation's last step takes the disk down
 
-Date: 2027-01-09. Found by: failing each step of a relocation in turn. Status: open.
+Date: 2027-01-09. Found by: failing each step of a relocation in turn. Status: fixed.
 
-**How it shows.** The new drive refuses every write just before its directory loses its mark, and the disk is not served. At the four earlier steps the disk goes on.
+**How it showed.** The new drive refuses every write just before its directory loses its mark, and the disk is not served. At the four earlier steps the disk goes on.
 
-**Cause.** The old directory is deleted before the new one has first been opened.
+**Cause.** The old directory was deleted before the new one had first been opened.
 
-**Fix.** None has been tried.
+**Fix.** The old directory goes last, once the new one has been opened and before that serves. If the new drive fails or hangs first, the copy stays where it was.
+The removal of the mark may then have reached that drive or not, and two unmarked directories would keep the disk down. So the old one gets a file that disowns the new one, by its inode and its time of birth.
+A file that disowned any other directory was rejected: after a later, successful relocation, a rollback of the old drive would have had the true copy deleted.
 
-**Test.** `relocation_fails_at_each_step.py dead` is expected to fail.
+**Test.** `relocation_fails_at_each_step.py` with `dead`, `dead revived` and `hang`, and the power cuts in `emptied_drives.rs`.
+
+**Cost.** A guest waits for one more sync of the old drive.

@@ -288,13 +288,7 @@ impl Disk {
 
     /// Opens a copy on whichever drive it is. Returns `None` if no attached drive has it.
     pub(super) async fn open(&self, id: CopyId) -> Result<Option<Stored>, StoreError> {
-        let context = Arc::clone(&self.context);
-        let Some(drive) = unblock(move || super::relocation::settle(&context, id)).await? else {
-            return Ok(None);
-        };
-        let store = CopyStore::new(&self.context, &drive);
-        let volume = unblock(move || store.open(id)).await?;
-        Ok(volume.map(|volume| Stored { volume, drive }))
+        Box::pin(super::relocation::open(&self.context, id)).await
     }
 
     async fn close_those_on_retired_drives(&self) {

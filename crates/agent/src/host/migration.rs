@@ -29,7 +29,7 @@ const FAILURE_TIME: Duration = Duration::from_secs(30);
 const ROUND_TIME_STEP: Duration = Duration::from_millis(50);
 const ROUNDS_MAX: u32 = 40;
 /// How often a relocation that waits for its destination asks whether that is still in use.
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a copy shows of its migration.
 #[derive(Debug, Default)]
@@ -75,12 +75,10 @@ impl Destination {
     }
 
     fn expect_usable(&self) -> io::Result<()> {
-        let CopyStore { context, drive } = &self.store;
-        let is_usable = (context.drives.usable().iter()).any(|it| Arc::ptr_eq(it, drive));
-        if is_usable {
+        if relocation::is_usable(&self.store) {
             return Ok(());
         }
-        let path = drive.path.display();
+        let path = self.store.drive.path.display();
         Err(io::Error::other(format!(
             "the drive at {path} has failed, hangs or is retired"
         )))

@@ -1,4 +1,4 @@
-//! Moves a closed copy's directory to another drive of this host. Every function here blocks.
+//! Moves a closed copy's directory to another drive of this host. Every function here that does I/O blocks, unless it is `async`.
 //!
 //! The copy keeps its id, its epochs and its backlogs, so to the rest of the cluster a relocation looks like a
 //! restart of that one copy. No rename spans two file systems, so these rules make it atomic:
@@ -10,11 +10,14 @@
 //!    if no drive that might have one is missing.
 //! 4. The new drive *holds* the copy only once it has answered after the commit. Until then nothing else looks at
 //!    that drive for the copy, and the old directory takes its identity back if the drive is lost.
+//! 5. The old directory is deleted last, once the new one has been opened and before that serves. If the new one
+//!    cannot be opened, the old one *disowns* it, which stands for a mark that may have been removed.
 
 use std::ffi::OsStr;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
@@ -22,9 +25,11 @@ use tidewater_ownership::CopyId;
 use tidewater_volume::storage::{
     Directory, LocalDirectory, OVERWRITTEN_FILES, data_in, expect_room,
 };
-use tidewater_volume::{IDENTITY_FILE, Migration, STATE_FILE, Volume, crash, pieces};
+use tidewater_volume::{IDENTITY_FILE, Migration, STATE_FILE, Volume, crash, pieces, unblock};
 
 use super::copy_store::{CopyStore, StoreError};
+use super::disk::Stored;
+use super::migration::WATCH_INTERVAL;
 use crate::context::Context;
 use crate::copy::LocalCopy;
 use crate::drives::Drive;
@@ -35,8 +40,10 @@ const MARK_FILE: &str = "arriving";
 /// The identity is copied to this name, and then renamed. No other file is, because a state file that has been
 /// renamed looks as if it had been put back from a backup.
 const PART_FILE: &str = "arriving.part";
-/// The old directory keeps its identity under this name, from the commit until the new one is opened.
+/// The old directory keeps its identity under this name, from the commit until the new one has been opened.
 const DEPARTED_FILE: &str = "departed";
+/// The beginning of the name of an empty file that disowns one other directory.
+const DISOWNED_PREFIX: &str = "disowned.";
 /// An owner's guest waits while the files beside its image are copied, so they may take no more than this. They
 /// usually take a few megabytes. It is a judgement.
 const OWNERS_FILES_BYTES_MAX: u64 = 256 << 20;
@@ -259,13 +266,148 @@ fn winner(found: &[Found]) -> Option<usize> {
     }
 }
 
-/// Ends any relocation of `copy`, which must be closed, and returns the drive that has the copy.
-pub(super) fn settle(
+/// Returns the name of the file that disowns the present directory of `copy` on `drive`, and no later one.
+fn disowning_name(drive: &Drive, copy: CopyId) -> io::Result<PathBuf> {
+    let found = copy_directory(&drive.path, copy).metadata()?;
+    let created = (found.created().ok()).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let (inode, nanos) = (found.ino(), created.unwrap_or_default().as_nanos());
+    Ok(format!("{DISOWNED_PREFIX}{inode:x}-{nanos:x}").into())
+}
+
+fn has_file(drive: &Drive, copy: CopyId, name: impl AsRef<Path>) -> io::Result<bool> {
+    copy_directory(&drive.path, copy).join(name).try_exists()
+}
+
+/// Ends any relocation of `copy`, which must be closed, and opens it on the drive that has it.
+pub(super) async fn open(
     context: &Arc<Context>,
     copy: CopyId,
-) -> Result<Option<Arc<Drive>>, StoreError> {
+) -> Result<Option<Stored>, StoreError> {
+    let shared = Arc::clone(context);
+    let drive = match unblock(move || settle(&shared, copy)).await? {
+        None => context.drives.locate(copy)?,
+        Some(Arrival {
+            from,
+            to,
+            disowning,
+        }) => {
+            let [old, new] = [&from, &to].map(|drive| CopyStore::new(context, drive));
+            match open_arrived(new.clone(), copy).await {
+                Ok(volume) => {
+                    unblock(move || leave(&old, copy)).await?;
+                    return Ok(Some(Stored { volume, drive: to }));
+                }
+                Err(error) => {
+                    tracing::error!(%copy, %error, "a copy stays on its old drive, because the new one fails");
+                    unblock(move || disown(&old.drive, copy, &disowning)).await?;
+                    to.set_held(copy, false);
+                    if is_usable(&new) {
+                        unblock(move || delete_marked(&new, copy)).await;
+                    }
+                    Some(from)
+                }
+            }
+        }
+    };
+    let Some(drive) = drive else { return Ok(None) };
+    let store = CopyStore::new(context, &drive);
+    let volume = unblock(move || store.open(copy)).await?;
+    Ok(volume.map(|volume| Stored { volume, drive }))
+}
+
+/// Whether the drive of `store` has not failed, does not hang and is not retired.
+pub(super) fn is_usable(store: &CopyStore) -> bool {
+    (store.context.drives.usable().iter()).any(|it| Arc::ptr_eq(it, &store.drive))
+}
+
+/// Unmarks and opens the new directory, unless its drive ceases to be usable first.
+async fn open_arrived(new: CopyStore, copy: CopyId) -> io::Result<Volume> {
+    let (store, _making) = (new.clone(), Arc::clone(&new.drive.making));
+    let mut opening = std::pin::pin!(unblock(move || {
+        crash::point("relocation-before-unmarking");
+        unmark(&store.drive, copy)?;
+        // The directory may have been disowned while its drive hung.
+        let volume = store
+            .drive
+            .holds(copy)
+            .then(|| store.open(copy))
+            .transpose()?;
+        volume.flatten().ok_or(io::ErrorKind::NotFound.into())
+    }));
+    loop {
+        match tokio::time::timeout(WATCH_INTERVAL, &mut opening).await {
+            Ok(opened) => return opened,
+            Err(_) if is_usable(&new) => {}
+            Err(_) => return Err(io::Error::other("it has failed, hangs or is retired")),
+        }
+    }
+}
+
+/// Gives up the old directory, after which the new one may serve.
+fn leave(old: &CopyStore, copy: CopyId) -> io::Result<()> {
+    crash::point("relocation-before-deletion");
+    let directory = LocalDirectory(old.path(copy));
+    directory.rename(Path::new(DEPARTED_FILE), Path::new(MARK_FILE))?;
+    directory.sync()?;
+    delete_marked(old, copy);
+    crash::point("relocation-after-deletion");
+    Ok(())
+}
+
+/// Makes the old directory the copy again, whether or not the new one still has its mark.
+fn disown(old: &Drive, copy: CopyId, name: &Path) -> io::Result<()> {
+    let directory = old.with_reserve(copy_directory(&old.path, copy));
+    directory.reserve().spend(0, || directory.create(name))?;
+    directory.sync()?;
+    restore_identity(old, copy)
+}
+
+fn unmark(drive: &Drive, copy: CopyId) -> io::Result<()> {
+    let directory = LocalDirectory(copy_directory(&drive.path, copy));
+    directory.remove(Path::new(MARK_FILE))?;
+    directory.sync()
+}
+
+/// Deletes a directory that counts as marked. Its mark goes last, so that what a crash leaves counts so too.
+fn delete_marked(store: &CopyStore, copy: CopyId) {
+    let directory = LocalDirectory(store.path(copy));
+    let delete = || {
+        Volume::erase_identity(&directory)?;
+        for entry in fs::read_dir(&directory.0)? {
+            let name = PathBuf::from(entry?.file_name());
+            if name != Path::new(MARK_FILE) {
+                directory.remove(&name)?;
+            }
+        }
+        directory.sync()
+    };
+    if let Err(error) = delete().and_then(|()| store.delete(copy)) {
+        tracing::warn!(%copy, %error, "cannot delete what a relocation has left");
+        store.drive.set_held(copy, false);
+    }
+}
+
+/// A relocation that has been committed, and whose old directory is still there.
+struct Arrival {
+    from: Arc<Drive>,
+    to: Arc<Drive>,
+    /// The name of the file that would disown the new directory.
+    disowning: PathBuf,
+}
+
+/// Deletes what an unfinished relocation of `copy` has left. Returns one that has been committed, and has yet to end.
+fn settle(context: &Arc<Context>, copy: CopyId) -> Result<Option<Arrival>, StoreError> {
     let holders = context.drives.holders(copy)?;
-    let looks = Vec::from_iter(holders.iter().map(|drive| Found::on(drive, copy)));
+    let look = |drive: &Arc<Drive>| {
+        let mut found = Found::on(drive, copy)?;
+        for other in holders.iter().filter(|other| !Arc::ptr_eq(other, drive)) {
+            let is_disowned = || has_file(other, copy, disowning_name(drive, copy)?);
+            found.is_marked |=
+                is_disowned().unwrap_or(false) && has_file(other, copy, IDENTITY_FILE)?;
+        }
+        io::Result::Ok(found)
+    };
+    let looks = Vec::from_iter(holders.iter().map(look));
     // Beside an unmarked copy, a relocation leaves only marked directories.
     let has_unmarked = (looks.iter().flatten()).any(|it| it.has_identity && !it.is_marked);
     let found = looks.into_iter().map(|look| match look {
@@ -283,32 +425,30 @@ pub(super) fn settle(
             // The kernel's cache may show an identity on a drive that has died.
             holders[winner].probe()?;
         }
-        for (loser, drive) in holders
-            .iter()
-            .enumerate()
-            .filter(|(index, _)| *index != winner)
-        {
-            if found[winner].is_marked {
-                // The deletion makes this durable first.
-                LocalDirectory(copy_directory(&drive.path, copy))
-                    .remove(Path::new(DEPARTED_FILE))?;
-                CopyStore::new(context, drive).delete(copy)?;
-            } else if found[loser].is_marked {
-                if let Err(error) = CopyStore::new(context, drive).delete(copy) {
-                    tracing::warn!(%copy, %error, "cannot delete what a relocation has left");
-                    drive.set_held(copy, false);
-                }
+        let mut arrival = None;
+        for (loser, drive) in holders.iter().enumerate().filter(|(it, _)| *it != winner) {
+            if found[loser].is_marked {
+                delete_marked(&CopyStore::new(context, drive), copy);
             } else if fs::remove_dir(copy_directory(&drive.path, copy)).is_ok() {
                 // A crash has come between the making of the directory and of its mark.
                 drive.set_held(copy, false);
+            } else if has_file(drive, copy, DEPARTED_FILE)? {
+                let (from, to) = (Arc::clone(drive), Arc::clone(&holders[winner]));
+                let disowning = disowning_name(&to, copy)?;
+                arrival = Some(Arrival {
+                    from,
+                    to,
+                    disowning,
+                });
+            } else if found[winner].is_marked {
+                // The previous release has begun to delete the old directory.
+                CopyStore::new(context, drive).delete(copy)?;
             }
         }
-        if found[winner].is_marked {
-            crash::point("relocation-before-unmarking");
-            let directory = LocalDirectory(copy_directory(&holders[winner].path, copy));
-            directory.remove(Path::new(MARK_FILE))?;
-            directory.sync()?;
+        if found[winner].is_marked && arrival.is_none() {
+            unmark(&holders[winner], copy)?;
         }
+        return Ok(arrival);
     } else if let [drive] = &holders[..]
         && copy_directory(&drive.path, copy)
             .join(DEPARTED_FILE)
@@ -317,7 +457,7 @@ pub(super) fn settle(
         context.drives.expect_none_missing()?;
         restore_identity(drive, copy)?;
     }
-    Ok(context.drives.locate(copy)?)
+    Ok(None)
 }
 
 #[cfg(test)]

@@ -212,7 +212,17 @@ fn a_relocation_outlasts_a_power_cut_once_it_is_committed() -> Result<()> {
 
 #[test]
 fn a_relocation_outlasts_a_power_cut_once_the_old_directory_is_gone() -> Result<()> {
+    loses_power_at("relocation-after-deletion")
+}
+
+#[test]
+fn a_relocation_outlasts_a_power_cut_before_the_new_directory_is_opened() -> Result<()> {
     loses_power_at("relocation-before-unmarking")
+}
+
+#[test]
+fn a_relocation_outlasts_a_power_cut_before_the_old_directory_is_deleted() -> Result<()> {
+    loses_power_at("relocation-before-deletion")
 }
 
 #[test]

@@ -2,7 +2,7 @@
 Every disk must go on, with all that was flushed before its relocation (P163). It needs a build with crash points.
 
     hang      the destination hangs
-    dead      it refuses every write
+    dead      it refuses every write. With `revived` it then works again after a reboot, and has lost the last step's mark after all.
     retired   it is retired, unless that is refused
     kill      the agent is killed, and a write that was not flushed must survive too
     cut       the host loses power"""
@@ -52,4 +52,15 @@ def goes_on(step: str, host: Host) -> bool:
 
 end = time.time() + 90
 failed = [step for step, host in hosts.items() if not until(lambda step=step, host=host: goes_on(step, host), end - time.time())]
+if 'revived' in sys.argv and not failed:
+    for step, host in hosts.items():
+        run(f'host cordon {host.name} --drive {host.more[0].dir}')
+        wanted[step] = fill(host.connect(f'follow/{step}'), 4)
+        host.power_off(100)
+        host.more[0].drive['bad_end'] = 0
+        host.more[0].drive.mount()
+        if step == STEPS[-1]:
+            sh(f'rm -f {host.more[0].dir}/copies/*/arriving; sync -f {host.more[0].dir}')
+        host.boot()
+    failed = [step for step, host in hosts.items() if not until(lambda step=step, host=host: goes_on(step, host), 40)]
 verdict(failed, f'the disk is down or wrong after a fault at {failed}. Alerts: {alerts()}', 'every disk goes on')
