@@ -138,11 +138,11 @@ pub enum VolumeError {
         /// Where the block starts in its file.
         offset: u64,
     },
-    /// A standby cannot read its recovery point, and no owner has come to give it another.
+    /// A standby cannot read its recovery point or its VM's common point, and no owner has come to give it another.
     #[error(
-        "the drive cannot read the block at byte {offset} of a file with the standby's recovery point, which is kept \
+        "the drive cannot read the block at byte {offset} of a file with one of the standby's points, which is kept \
          until its owner is back. If neither that owner nor the drive can be repaired, `tidewater standby remove` \
-         gives the point up for good, and keeps an image that may be incomplete"
+         gives that point up for good, and keeps an image that may be incomplete"
     )]
     PointUnreadable {
         /// Where the block starts in its file.

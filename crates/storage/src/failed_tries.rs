@@ -21,8 +21,17 @@ pub struct FailedTries {
     pub ran_out_at: Option<Instant>,
 }
 
+/// What a standby would have to give up to get past a block that it cannot read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stake {
+    /// The instants that it keeps for its VM.
+    CommonPoint,
+    /// Those, and its own recovery point.
+    RecoveryPoint,
+}
+
 /// Whoever knows what else is left of the disks on one file system.
 pub trait PointKeeper: std::fmt::Debug + Send + Sync {
-    /// Whether `copy`, whose recovery point has counted as unreadable `since` then, may give that up. This never waits.
-    fn may_give_up(&self, copy: CopyId, since: Instant) -> bool;
+    /// Whether `copy`, whose `stake` has counted as unreadable `since` then, may give that up. This never waits.
+    fn may_give_up(&self, copy: CopyId, stake: Stake, since: Instant) -> bool;
 }

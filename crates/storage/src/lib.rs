@@ -52,7 +52,7 @@ pub use catch_ups::{CrowdedCatchUps, Place};
 pub(crate) use drive_cache::Flush;
 pub use drive_cache::{DriveCache, failed_flushes};
 pub use failed_tries::FailedTries;
-pub use failed_tries::PointKeeper;
+pub use failed_tries::{PointKeeper, Stake};
 pub use limits::Limits;
 pub use local::{DriveWork, ImportedFile, LocalDirectory, OtherUsers, WorkCounter, sync_plain};
 pub use local::{HOLE_MAP_FILE, Mounting, cache_under, stopped_file_systems};

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::{CopyId, Cut, CutId, DiskId, DurableEpochs, Epoch, Position, Sequence};
 use tidewater_simulation::{BadSector, Disk, Fault, interleaved, new_identity, seeds};
-use tidewater_volume::storage::{Limits, Reserve, WithReserve, block_on};
+use tidewater_volume::storage::{Limits, PointKeeper, Reserve, Stake, WithReserve, block_on};
 use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, StandbyGroup, Volume, WriteOp};
 
 const BLOCKS: u64 = 16;
@@ -352,6 +352,36 @@ fn a_standby_keeps_its_points_if_its_drive_fails_reads_while_it_is_opened() {
         assert_ne!(open().unwrap_err().kind(), std::io::ErrorKind::InvalidData);
         disk.make_readable();
         expect_both_points(&open().unwrap());
+    });
+}
+
+#[test]
+fn a_standby_that_must_keep_what_it_cannot_read_is_opened_without_it() {
+    #[derive(Debug)]
+    struct OwnerIsDead;
+    impl PointKeeper for OwnerIsDead {
+        fn may_give_up(&self, _: CopyId, _: Stake, _: std::time::Instant) -> bool {
+            false
+        }
+    }
+    with_each_file_unreadable(|disk, volume| {
+        disk.set_unreadable_time(Duration::ZERO);
+        disk.crash(Fault::Kill);
+        drop(volume);
+        disk.restart();
+        let (directory, reserve) = (disk.clone(), Arc::<Reserve>::default());
+        reserve.point_keeper.get_or_init(|| Box::new(OwnerIsDead));
+        let opened = Volume::open(Arc::new(WithReserve { directory, reserve }));
+        let volume = Arc::new(opened.unwrap().unwrap());
+        let replica = volume.replica();
+        assert!(replica.point().is_some() && replica.why_unread().is_some());
+        assert!(replica.begin_stream().is_err() && replica.retry_reading().is_err());
+        assert!(replica.open_snapshot(u64::MAX).is_err());
+
+        disk.make_readable();
+        replica.retry_reading().unwrap();
+        assert_eq!(replica.why_unread(), None);
+        expect_both_points(&volume);
     });
 }
 

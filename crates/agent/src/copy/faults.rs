@@ -130,7 +130,8 @@ impl LocalCopy {
         let drive_error = self.findings.drive_error.lock().clone();
         let failed_work = || {
             let of_log = volume.tracker().and_then(|tracker| tracker.fault());
-            of_log.or_else(|| self.status.borrow().errors.values().next().cloned())
+            (of_log.or_else(|| volume.replica().why_unread()))
+                .or_else(|| self.status.borrow().errors.values().next().cloned())
         };
         (failed_sync.map(of(FaultKind::FailedSync)))
             .or_else(|| self.damage(state))
@@ -143,6 +144,9 @@ impl LocalCopy {
     fn look_again(&self) {
         let findings = &self.findings;
         self.look_at_image();
+        if let Err(error) = self.volume.replica().retry_reading() {
+            tracing::debug!(%error, "a standby still cannot read its files");
+        }
         if let Err(error) = self.volume.accept_new_attributes() {
             tracing::debug!(%error, "after a power cut, a copy's files may be taken for restored ones");
         }

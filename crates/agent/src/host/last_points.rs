@@ -1,10 +1,10 @@
-//! Keeps a standby from giving up an unreadable recovery point that may be all that is left of its disk.
+//! Keeps a standby from giving up an unreadable point that may be all that is left of its disk.
 
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use tidewater_ownership::{CopyId, Role};
-use tidewater_volume::PointKeeper;
+use tidewater_volume::storage::{PointKeeper, Stake};
 
 use super::Host;
 use crate::drives::Drive;
@@ -19,16 +19,17 @@ pub(super) fn keep_on(drive: &Drive, host: &Arc<Host>) {
 
 impl PointKeeper for LastPoints {
     /// A point may go once the owner has called, and so can send another, or once its copy is no standby any more.
-    ///
-    /// A copy that is being opened cannot wait for that, because its owner's roll call may be waiting for it.
-    fn may_give_up(&self, copy: CopyId, since: Instant) -> bool {
+    /// A failover does not wait for a common point, since the standby then has the disk itself.
+    fn may_give_up(&self, copy: CopyId, stake: Stake, since: Instant) -> bool {
         self.0.upgrade().is_some_and(|host| {
-            host.copy(copy).is_none()
-                || host.records().any(|(disk, record)| {
-                    record.role(copy).is_some_and(|role| {
-                        role != Role::Standby || *disk.owner_called_at.lock() > Some(since)
-                    })
+            host.records().any(|(disk, record)| {
+                let is_promoted = record.moving.as_ref().is_some_and(|it| it.to.copy == copy);
+                record.role(copy).is_some_and(|role| {
+                    role != Role::Standby
+                        || *disk.owner_called_at.lock() > Some(since)
+                        || (is_promoted && stake == Stake::CommonPoint)
                 })
+            })
         })
     }
 }

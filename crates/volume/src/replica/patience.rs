@@ -4,17 +4,19 @@
 //! the disk. A cable or a controller that fails some reads for a few seconds looks the same at first. So such an
 //! error counts as damage only once it has lasted. Until then the step fails, is reported, and is tried again.
 //!
-//! No time proves that a fault will not end. So the recovery point also stays until a [`PointKeeper`](crate::PointKeeper)
-//! lets it go.
+//! No time proves that a fault will not end. So a standby's recovery point and its pins also stay until a
+//! [`PointKeeper`](crate::PointKeeper) lets them go. If the owner is dead and the log cannot be read for an hour, the
+//! standby fails every read for that hour, and then has its point again.
 
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_ownership::CopyId;
+use tidewater_ownership::{CopyId, Epoch};
 
 use crate::error::{Corruption, VolumeError};
-use crate::storage::{Directory, FailedTries};
+use crate::state::StateFile;
+use crate::storage::{Directory, FailedTries, Stake};
 
 /// The drive may have been sound between two tries, so each pause counts for at most one of this many shares of
 /// the time that makes a bad sector. The agent's own retries are more frequent than that.
@@ -25,6 +27,7 @@ const PAUSES_MIN: u32 = 5;
 pub(super) struct Patience {
     pub directory: Arc<dyn Directory>,
     pub copy: CopyId,
+    pub state: Arc<StateFile>,
 }
 
 impl Patience {
@@ -36,8 +39,8 @@ impl Patience {
         }
     }
 
-    /// Like [`Patience::judge`], for a bad sector that would cost a standby its recovery point.
-    pub(super) fn judge_for_point(&self, error: io::Error) -> io::Error {
+    /// Like [`Patience::judge`], for a bad sector that would cost a standby its `stake`. An owner has the disk itself.
+    pub(super) fn judge_for(&self, stake: Stake, error: io::Error) -> io::Error {
         let Some(offset) = bad_sector(&error) else {
             return error;
         };
@@ -45,7 +48,9 @@ impl Patience {
             return VolumeError::UnreadableForNow { offset }.into();
         };
         let reserve = self.directory.reserve();
-        match (reserve.point_keeper.get()).is_none_or(|it| it.may_give_up(self.copy, ran_out_at)) {
+        let is_owner = self.state.get().epochs.won > Epoch::UNINITIALIZED;
+        let keeper = reserve.point_keeper.get().filter(|_| !is_owner);
+        match keeper.is_none_or(|it| it.may_give_up(self.copy, stake, ran_out_at)) {
             true => error,
             false => VolumeError::PointUnreadable { offset }.into(),
         }
@@ -74,6 +79,12 @@ impl Patience {
     pub(super) fn reset(&self) {
         (self.directory.reserve().unreadable_times.lock()).remove(&self.copy);
     }
+}
+
+/// Whether `error` says that a standby keeps what it has long been unable to read.
+pub(super) fn is_kept_unread(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(VolumeError::PointUnreadable { .. }))
 }
 
 /// Returns the offset of the bad sector that `error` reports.

@@ -11,7 +11,7 @@
 //!
 //! A standby that has no space for an undo file gives up its pins. It would otherwise be stuck for good,
 //! since only a newer common point frees that space, and it could not be promoted either. The same goes for
-//! an old block that stays unreadable. A write that the drive refuses, or a read that fails only for a while, costs
+//! an old block that stays unreadable, once its owner is back. A write that the drive refuses, or a read that fails only for a while, costs
 //! no pin: folding fails, and is tried again.
 
 mod undo;
@@ -32,7 +32,7 @@ use crate::crash;
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::{JournalOffset, RecoveryPoint};
-use crate::storage::{Directory, LazySlot, Slot, is_corrupt, is_out_of_space};
+use crate::storage::{Directory, LazySlot, Slot, Stake, is_corrupt, is_out_of_space};
 use crate::write_op::WriteOp;
 
 const PINS_FILE: &str = "pins";
@@ -131,7 +131,9 @@ impl Pins {
         if !self.is_unknown {
             return Ok(());
         }
-        match (self.read_files()).map_err(|error| self.patience.judge(error)) {
+        match (self.read_files())
+            .map_err(|error| self.patience.judge_for(Stake::CommonPoint, error))
+        {
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby's common point is damaged, and is given up");
                 self.discard_all()
@@ -318,7 +320,7 @@ impl Pins {
         if std::mem::replace(&mut self.is_unknown, true) {
             return Err(VolumeError::Recovering.into());
         }
-        match step(self).map_err(|error| self.patience.judge(error)) {
+        match step(self).map_err(|error| self.patience.judge_for(Stake::CommonPoint, error)) {
             Ok(()) => self.is_unknown = false,
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby cannot keep its common point");

@@ -72,6 +72,8 @@ pub struct Replica {
     points: Mutex<Points>,
     pinned_cuts: PinnedCuts,
     patience: Patience,
+    /// See [`Replica::why_unread`].
+    unread: Mutex<Option<String>>,
     /// Held by the [`super::StandbyGroup`] that is changing or opening the pins. It is taken first.
     pub(super) group_lock: Mutex<()>,
     /// The common point that was last found under that lock.
@@ -161,6 +163,7 @@ impl Replica {
         let patience = Patience {
             directory: Arc::clone(directory),
             copy,
+            state: Arc::clone(state),
         };
         let pins = Pins::new(directory, image, &pinned_cuts, patience.clone());
         let changes = ChangeLog::open(directory, block_count(image.size_bytes()))?;
@@ -188,6 +191,7 @@ impl Replica {
             points: Mutex::default(),
             pinned_cuts,
             patience,
+            unread: Mutex::default(),
             group_lock: Mutex::default(),
             last_common_point: Mutex::default(),
             has_dropped_damage: false.into(),
@@ -197,7 +201,7 @@ impl Replica {
             overwritten: Overwritten::open(directory),
             read_count: 0.into(),
         };
-        replica.begin_stream()?;
+        replica.load()?;
         if state.get().epochs.won > Epoch::UNINITIALIZED {
             let is_folded = matches!(replica.inner.lock().area, StagingArea::Empty);
             replica.preserve_for_pins(&mut replica.folder.lock(), is_folded);

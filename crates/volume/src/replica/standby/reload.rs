@@ -5,16 +5,50 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use tidewater_ownership::Epoch;
-
 use super::old_journal::JOURNAL_FILES;
 use super::{Folder, Inner, Points, Replica, StagingArea, expect_room};
 use crate::replica::log::{LOG_FILES, StandbyLog};
+use crate::replica::patience::is_kept_unread;
 use crate::replica::spill::{SPILL_FILES, Spill};
 use crate::state::{Cache, RecoveryPoint, Staging, State};
-use crate::storage::{Piece, free_memory, is_corrupt, set_log_aside_if_bad};
+use crate::storage::{Piece, Stake, free_memory, is_corrupt, set_log_aside_if_bad};
 
 impl Replica {
+    /// Reads the files of a copy that is being opened.
+    ///
+    /// A standby that keeps what it cannot read is opened all the same, because its owner's roll call may be waiting
+    /// for it. It then tells of the recovery point in its state file, and fails every use until it has read the rest.
+    pub(super) fn load(&self) -> io::Result<()> {
+        match self.begin_stream() {
+            Err(error) if is_kept_unread(&error) => {
+                let (point, mut points) = (self.state.get().point, self.points.lock());
+                (points.newest, points.durable) =
+                    (points.newest.or(point), points.durable.or(point));
+                *self.unread.lock() = Some(error.to_string());
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Returns why this standby has not read its files since it was opened. This never waits for I/O.
+    pub fn why_unread(&self) -> Option<String> {
+        self.unread.lock().clone()
+    }
+
+    /// Tries again to read those files. It blocks.
+    pub fn retry_reading(&self) -> io::Result<()> {
+        if self.why_unread().is_some() {
+            let (folder, inner) = (&mut *self.folder.lock(), &mut *self.inner.lock());
+            // Otherwise a stream may have begun.
+            if self.why_unread().is_some() {
+                self.image.check()?;
+                self.reload(folder, inner)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Takes note of an error, after which the files must be read again.
     ///
     /// A failed sync may have dropped recovery points that had been acknowledged. The kernel reports
@@ -62,10 +96,9 @@ impl Replica {
                 ..
             }
         );
-        let is_owner = self.state.get().epochs.won > Epoch::UNINITIALIZED;
-        let judge = |error| match is_untouched || is_owner {
+        let judge = |error| match is_untouched {
             true => self.patience.judge(error),
-            false => self.patience.judge_for_point(error),
+            false => self.patience.judge_for(Stake::RecoveryPoint, error),
         };
         let (point, area) = match applied.map_err(judge) {
             Ok((applied, area)) => (applied.or(point), area),
@@ -129,6 +162,7 @@ impl Replica {
             doubtful_tail,
         };
         inner.area = area;
+        self.unread.lock().take();
         self.patience.reset();
         Ok(())
     }
