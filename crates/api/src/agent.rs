@@ -608,6 +608,9 @@ pub struct CopyReport {
     /// Whether the copy is a former owner whose files are from after its retirement, at which it was in no doubt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_retired_whole: bool,
+    /// Whether the copy is thick, and has all the blocks that its file system will give it, which are not all.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub forgoes_blocks: bool,
     /// Whether the copy holds an instant for a backup, or for a disk that is being copied from it. An agent of
     /// version 9 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -107,6 +107,7 @@ impl LocalCopy {
             is_retiring: status.is_retiring,
             is_on_probation: self.probation.get().is_some(),
             was_retired_whole: volume.was_retired_whole(),
+            forgoes_blocks: volume.image().forgoes_blocks(),
             holds_instant: Some(self.holds_instant()),
             cannot_open: false,
             is_unreadable: false,

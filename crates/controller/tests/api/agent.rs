@@ -608,6 +608,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         uncompared: Vec::new(),
         examined_for: None,
         was_retired_whole: false,
+        forgoes_blocks: false,
         holds_instant: None,
         cannot_open: false,
         is_unreadable: false,

@@ -41,6 +41,12 @@ impl Image {
         self.is_thick() && !self.is_provisioned_to(self.size_bytes())
     }
 
+    /// Whether the image is to be thick, and its file system has not given it all its blocks when it was asked to.
+    pub fn forgoes_blocks(&self) -> bool {
+        let size_bytes = self.size_bytes();
+        self.is_provisioned_to(size_bytes) && self.allocated_bytes() < size_bytes
+    }
+
     pub(super) fn is_provisioned_to(&self, end: u64) -> bool {
         let thickness = &self.thickness;
         thickness.is_wanted.load(SeqCst) && thickness.provisioned_bytes.load(SeqCst) >= end
@@ -79,9 +85,13 @@ impl Image {
         if needed_bytes > 0 {
             expect_room(directory, needed_bytes)?;
         }
-        let result = match is_shared {
-            true => self.file.unshare(bytes.clone()),
-            false => self.file.allocate(bytes.clone()),
+        let result = match is_shared.then(|| self.file.unshare(bytes.clone())) {
+            // Btrfs cannot unshare blocks, but can fill the holes between them.
+            Some(Err(error)) if error.kind() == io::ErrorKind::Unsupported => {
+                self.file.allocate(bytes.clone())
+            }
+            Some(result) => result,
+            None => self.file.allocate(bytes.clone()),
         };
         match result {
             // A full XFS refuses to allocate even the blocks that a file already has.

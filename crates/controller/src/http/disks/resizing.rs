@@ -3,7 +3,7 @@
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use tidewater_api::agent::HostTask;
+use tidewater_api::agent::{CopyReport, HostTask};
 use tidewater_api::{Disk, ProvisionDisk, ResizeDisk, StandbyState};
 use tidewater_cluster::store::RegistryUpdate;
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
@@ -53,7 +53,7 @@ async fn resize_disk(
     let has_grown = |cluster: &Cluster, location: &CopyLocation| {
         cluster.copy_report(location).is_some_and(|copy| {
             copy.size_bytes >= size_bytes
-                && (!before.provisioning.is_thick() || copy.allocated_bytes >= size_bytes)
+                && (!before.provisioning.is_thick() || has_space(copy, size_bytes))
         })
     };
     let owner_has_grown = controller.until(|cluster| {
@@ -116,8 +116,13 @@ async fn provision_disk(
     };
     controller.decide(&caller, change).await?;
     let has_its_space = |cluster: &Cluster| {
-        (cluster.catalog.named(&disk))
-            .is_none_or(|it| cluster.allocated_bytes(&it.owner) >= capacity::thick_bytes(it))
+        (cluster.catalog.named(&disk)).is_none_or(|it| {
+            let wanted_bytes = capacity::thick_bytes(it);
+            wanted_bytes == 0
+                || cluster
+                    .copy_report(&it.owner)
+                    .is_some_and(|copy| has_space(copy, wanted_bytes))
+        })
     };
     if !controller.wait_at_most(REPORT_TIMEOUT, has_its_space).await {
         return Err(ApiError::unavailable(format!(
@@ -125,6 +130,11 @@ async fn provision_disk(
         )));
     }
     controller.read(|cluster| Ok(Json(views::disk(cluster, cluster.record(&disk)?))))
+}
+
+/// Whether a thick copy has taken `bytes`, or all that it ever will.
+fn has_space(copy: &CopyReport, bytes: u64) -> bool {
+    copy.allocated_bytes >= bytes || (copy.forgoes_blocks && copy.size_bytes >= bytes)
 }
 
 /// The update that makes any `first` change and then `change` to `disk`, if its hosts have room for the result.

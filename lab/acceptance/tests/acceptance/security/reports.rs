@@ -89,6 +89,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         uncompared: Vec::new(),
         examined_for: None,
         was_retired_whole: false,
+        forgoes_blocks: false,
         holds_instant: None,
         cannot_open: false,
         is_unreadable: false,
