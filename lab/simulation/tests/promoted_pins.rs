@@ -376,7 +376,7 @@ fn a_standby_that_must_keep_what_it_cannot_read_is_opened_without_it() {
         let replica = volume.replica();
         assert!(replica.point().is_some() && replica.why_unread().is_some());
         assert!(replica.begin_stream().is_err() && replica.retry_reading().is_err());
-        assert!(replica.open_snapshot(u64::MAX).is_err());
+        assert!(replica.open_frozen_view(u64::MAX).is_err());
 
         disk.make_readable();
         replica.retry_reading().unwrap();
