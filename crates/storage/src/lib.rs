@@ -425,6 +425,13 @@ pub fn is_stopped(file: &dyn File) -> bool {
     file.drive_cache().is_some_and(|cache| cache.is_stopped())
 }
 
+/// Returns an aligned buffer of `length` zeroes.
+pub fn zeroes(length: usize) -> Buffer {
+    let mut buffer = Buffer::new(length);
+    buffer.fill(0);
+    buffer
+}
+
 /// Whether `error` reports a damaged file, as every [`Corruption`](error::Corruption) does.
 pub fn is_corrupt(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData

@@ -4,10 +4,13 @@ mod bad_sectors;
 mod blocking;
 mod density;
 mod failed_reads;
+mod heat_map;
 mod lost_blocks;
 mod moving_block;
 mod space;
+pub(crate) mod sync_counter;
 mod thick;
+pub(crate) mod unreadable;
 mod write;
 mod write_depth;
 
@@ -23,21 +26,21 @@ use tidewater_device::{Buffer, Extent};
 
 pub(crate) use self::bad_sectors::TRIAL_FILE;
 use self::failed_reads::FailedReads;
+use self::heat_map::WriteHeatMap;
 use self::moving_block::MovingBlock;
+use self::sync_counter::SyncCounter;
+pub use self::unreadable::UnreadableBlocks;
 pub(crate) use self::write::{Preserver, Room, WriteBatch};
 pub(crate) use self::write_depth::WriteDepth;
 use crate::checksums::Checksums;
 use crate::error::VolumeError;
 use crate::extents::extents;
-use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
 use crate::storage::{
     Allocation, File, Operation, Reserve, Word, block_on, data_in, is_media_error, is_mismatch,
     is_stopped, unblock,
 };
-use crate::sync_counter::SyncCounter;
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count};
-use crate::unreadable::UnreadableBlocks;
 use crate::write_op::WriteOp;
 
 /// How many of one group's reads the device is given at once. A drive needs about this many.

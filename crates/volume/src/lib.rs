@@ -21,11 +21,8 @@ mod checksums;
 pub mod crash;
 mod differences;
 mod drive_queue;
-mod eager_flush;
 mod extents;
 mod gate;
-mod guest;
-mod heat_map;
 mod image;
 mod io_wait;
 mod legacy;
@@ -38,10 +35,8 @@ mod replica;
 mod salvage;
 mod state;
 mod sync_ack;
-mod sync_counter;
 mod tracking;
 mod uncompared;
-mod unreadable;
 mod volume;
 
 use tidewater_storage::{data_hash, error, units, write_op};
@@ -54,8 +49,7 @@ pub use drive_queue::{
 pub use error::{Corruption, VolumeError};
 pub use extents::extents;
 pub use gate::Gate;
-pub use guest::Staging;
-pub use image::Image;
+pub use image::{Image, UnreadableBlocks};
 pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
@@ -77,6 +71,5 @@ pub use uncompared::UncomparedStandbys;
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
-pub use unreadable::UnreadableBlocks;
-pub use volume::{Activity, ChangedBlocks, Migration, MissingWrites, Succession, Volume};
+pub use volume::{Activity, ChangedBlocks, Migration, MissingWrites, Staging, Succession, Volume};
 pub use write_op::WriteOp;

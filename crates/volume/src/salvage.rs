@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_device::{Error, SECTOR_BYTES};
 
+use crate::image::unreadable::GIVEN_UP_BLOCKS_MAX;
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, pieces};
-use crate::unreadable::GIVEN_UP_BLOCKS_MAX;
 use crate::{FrozenView, Volume};
 
 /// The pause between two tries of a sector. It is a judgement.

@@ -17,6 +17,8 @@ use crate::provenance::{Caches, ImageStamp};
 pub(crate) use crate::storage::IDENTITY_FILE;
 use crate::storage::{Directory, Slot, Witness, Word, reuse_or_create};
 
+/// The file of an owner's log.
+pub(crate) const LOG_FILE: &str = "log";
 /// The name of the file that holds the copy's state.
 pub const STATE_FILE: &str = "state";
 /// An empty file which says that [`Cache::Lost`] could not be stored in the state file, or has yet to be.

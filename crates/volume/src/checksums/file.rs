@@ -14,10 +14,9 @@ use super::damage::{sectors_in, sum_of_sectors};
 use super::state::{Intent, State};
 use super::sums::{SumsChange, by_page, pages_of};
 use super::table::{self, PAGE_BLOCKS, Page, UNKNOWN, sums_of};
-use crate::log::frame::zeroes;
 use crate::storage::{
     Access, Completion, DriveCache, File, Mismatch, Operation, Witness, block_on, is_blocking,
-    is_media_error, is_out_of_space, on_blocking_thread, on_spare_thread, unblock,
+    is_media_error, is_out_of_space, on_blocking_thread, on_spare_thread, unblock, zeroes,
 };
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, pieces, within};
 

@@ -1,6 +1,6 @@
 //! Notes every read of an image that its drive has failed, whoever has made it.
 //!
-//! The reader itself cannot wait for more I/O. [`crate::unreadable::UnreadableBlocks::recheck`] later finds out
+//! The reader itself cannot wait for more I/O. [`crate::image::UnreadableBlocks::recheck`] later finds out
 //! which of the blocks are bad, and stores that.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};

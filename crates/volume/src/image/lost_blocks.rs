@@ -6,10 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_device::SECTOR_BYTES;
 
-use super::Image;
+use super::{Image, UnreadableBlocks};
 use crate::storage::is_media_error;
 use crate::units::{BlockRange, BlockSet, ByteRange, in_memory, overlap, pieces, within};
-use crate::unreadable::UnreadableBlocks;
 
 /// How often a sector that is about to be replaced is read before it is given up.
 const READ_TRIES: usize = 3;

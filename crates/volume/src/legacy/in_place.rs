@@ -17,9 +17,9 @@ use tidewater_ownership::{Epoch, Validity};
 use crate::crash;
 use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
+use crate::image::sync_counter;
 use crate::state::{Checkpoint, IDENTITY_FILE, Identity, State};
 use crate::storage::{Directory, File, Slot, is_corrupt};
-use crate::sync_counter;
 use crate::volume::migration::DRAFT_FILE;
 use crate::volume::{Migration, Volume};
 

@@ -12,12 +12,12 @@ use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as crc;
-use tidewater_device::Buffer;
 use tidewater_ownership::Sequence;
 
 use super::record::{Record, RecordHeader};
 use crate::error::VolumeError;
 use crate::state::COUNT_MAX;
+use crate::storage::zeroes;
 use crate::units::{ByteRange, within};
 
 const BLOCK: usize = 4096;
@@ -104,12 +104,6 @@ pub(super) fn encode_sealed(
     }
     parts.push(parts[0].clone());
     Ok((parts, checksum))
-}
-
-pub(crate) fn zeroes(length: usize) -> Buffer {
-    let mut buffer = Buffer::new(length);
-    buffer.fill(0);
-    buffer
 }
 
 /// XORs each block of the concatenation of `parts` into `parity`.

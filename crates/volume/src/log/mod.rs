@@ -250,7 +250,7 @@ impl Growth {
 #[expect(clippy::disallowed_methods, reason = "it blocks")]
 fn fill(file: &Arc<dyn File>, bytes: ByteRange) -> io::Result<()> {
     pieces(bytes, FILL_BYTES).try_for_each(|piece| {
-        let zeroes = frame::zeroes(in_memory(piece.end - piece.start)).freeze();
+        let zeroes = crate::storage::zeroes(in_memory(piece.end - piece.start)).freeze();
         block_on(Arc::clone(file).submit(Operation::write(piece.start, zeroes))).map(drop)
     })
 }

@@ -13,7 +13,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as crc;
 use tidewater_ownership::Sequence;
 
-use super::frame::zeroes;
+use crate::storage::zeroes;
 use crate::units::{BLOCK_BYTES, in_memory};
 
 /// The room that both copies take. The ring follows them.

@@ -29,7 +29,7 @@ struct ClosedImage {
 
 /// How an image differs from what its copy left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Edit {
+pub(crate) enum Edit {
     /// It does not.
     Unchanged,
     /// It has been written since.
@@ -89,7 +89,7 @@ fn load(directory: &dyn Directory) -> io::Result<Option<ClosedImage>> {
 
 /// What an orderly close says about the files. After a crash, nothing here is true.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Closing {
+pub(crate) struct Closing {
     /// Whether the image has the time that the close has stored, in these files or in those that they were copied from.
     pub has_same_time: Option<bool>,
     /// What has been done to the image, if the other files are still the ones that were closed together with it.
@@ -99,7 +99,7 @@ pub(super) struct Closing {
 }
 
 impl Closing {
-    pub(super) fn find(
+    pub(crate) fn find(
         directory: &dyn Directory,
         identity: &Identity,
         state: &State,

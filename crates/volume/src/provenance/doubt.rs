@@ -75,7 +75,7 @@ fn fits_retirement(directory: &dyn Directory, identity: &Identity) -> bool {
 
 impl DoubtFile {
     /// Returns the file, and how its fingerprint differs from the present one. Call this before the state file is opened.
-    pub(super) fn open(
+    pub(crate) fn open(
         directory: &Arc<dyn Directory>,
         identity: &Identity,
     ) -> io::Result<(Self, FingerprintFinding)> {
@@ -111,7 +111,7 @@ impl DoubtFile {
     }
 
     /// Stores that the files were overwritten from outside, unless their fingerprint shows that.
-    pub(super) fn note_replacement(&mut self) -> io::Result<()> {
+    pub(crate) fn note_replacement(&mut self) -> io::Result<()> {
         if self.history != FileHistory::Replaced {
             let (slot, erased) = (self.slot.get_mut(), Contents::default());
             slot.store(&*self.directory, Path::new(DOUBT_FILE), &erased)?;

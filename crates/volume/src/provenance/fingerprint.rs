@@ -8,9 +8,8 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Cache, IDENTITY_FILE, Identity, STATE_FILE};
+use crate::state::{Cache, IDENTITY_FILE, Identity, LOG_FILE, STATE_FILE};
 use crate::storage::{Directory, FileTime, Witness, Word};
-use crate::tracking::LOG_FILE;
 
 /// What a copy's files say about what happened to them since they were last known to be current.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,7 +27,7 @@ pub(crate) enum FileHistory {
 
 /// How the files differ from those that were last known to be current. A new copy has nothing to compare with.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct FingerprintFinding {
+pub(crate) struct FingerprintFinding {
     pub history: FileHistory,
     /// Whether the files are the same, and something other than a write changed the state file last. That is the trace
     /// of a tool such as `rsync --inplace`, which skips the identity file because its content is the same.
@@ -115,7 +114,7 @@ impl Fingerprint {
     }
 
     /// Compares this fingerprint with the one of `now`. Call this before the state file is opened, which erases a trace.
-    pub(super) fn compare(&self, now: &Self, directory: &dyn Directory) -> FingerprintFinding {
+    pub(crate) fn compare(&self, now: &Self, directory: &dyn Directory) -> FingerprintFinding {
         let history = if self.files != now.files {
             FileHistory::Replaced
         } else if self.mount.is_some() && self.mount == now.mount {

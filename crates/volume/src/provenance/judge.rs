@@ -11,32 +11,32 @@ use crate::state::{Cache, State};
 /// All that a copy's files say about what has happened to them while the copy was closed.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Evidence {
-    pub(super) state: State,
+    pub(crate) state: State,
     /// The page cache that holds the files now.
-    pub(super) cache: Cache,
-    pub(super) is_in_place: bool,
-    pub(super) fingerprint: FingerprintFinding,
+    pub(crate) cache: Cache,
+    pub(crate) is_in_place: bool,
+    pub(crate) fingerprint: FingerprintFinding,
     /// Whether an owner's witness shows that its image and its log are the latest.
-    pub(super) is_witnessed: bool,
-    pub(super) stamp: StampFinding,
+    pub(crate) is_witnessed: bool,
+    pub(crate) stamp: StampFinding,
     /// Whether the state file is from before there were stamps.
-    pub(super) predates_stamps: bool,
-    pub(super) closing: Closing,
-    pub(super) seal: Seal,
-    pub(super) is_sums_log_sealed: bool,
+    pub(crate) predates_stamps: bool,
+    pub(crate) closing: Closing,
+    pub(crate) seal: Seal,
+    pub(crate) is_sums_log_sealed: bool,
     /// Whether a sync standby may have writes that only it has confirmed.
-    pub(super) has_sync_standby: bool,
+    pub(crate) has_sync_standby: bool,
     /// The rest is known only once the image has been opened. Until then none of it speaks against the image.
-    pub(super) counter: Counter,
+    pub(crate) counter: Counter,
     /// The sampled writes that the image lacks.
-    pub(super) samples: Samples,
+    pub(crate) samples: Samples,
     /// Whether the drive may have dropped what the last process wrote.
-    pub(super) is_drive_doubted: bool,
+    pub(crate) is_drive_doubted: bool,
 }
 
 /// What an image's sync counter says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Counter {
+pub(crate) enum Counter {
     /// It needs none, because it lies with the copy's other files.
     #[default]
     Needless,
@@ -52,7 +52,7 @@ pub(super) enum Counter {
 
 /// What the checksums of an owner's last flushed writes say about its image.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Samples {
+pub(crate) enum Samples {
     #[default]
     Present,
     /// Some are wrong, and the image's own checksums show that its drive has damaged them.
@@ -172,7 +172,7 @@ pub(crate) fn judge(evidence: &Evidence) -> Verdict {
 }
 
 impl Evidence {
-    pub(super) fn has_owned(&self) -> bool {
+    pub(crate) fn has_owned(&self) -> bool {
         self.state.epochs.won > Epoch::UNINITIALIZED
     }
 
@@ -195,7 +195,7 @@ impl Evidence {
     }
 
     /// Whether a program has put another image into the same file. A tool that skips equal files may leave no other trace.
-    pub(super) fn is_image_put_back(&self) -> bool {
+    pub(crate) fn is_image_put_back(&self) -> bool {
         // A power cut and a `chown` look the same, and an image that is in place has its sync counter for that.
         let is_in_same_cache =
             matches!(self.state.cache, Cache::Held(_)) && self.state.cache == self.cache;
@@ -212,7 +212,7 @@ impl Evidence {
         }
     }
 
-    pub(super) fn writes(&self) -> FileHistory {
+    pub(crate) fn writes(&self) -> FileHistory {
         match self.files() {
             FileHistory::Replaced if self.is_witnessed && !self.is_image_put_back() => {
                 FileHistory::Remounted
@@ -228,7 +228,7 @@ impl Evidence {
 
     /// Whether the samples in the log count. Logs that were put back say nothing about an image that lies elsewhere,
     /// and may have stayed current.
-    pub(super) fn must_hold_samples(&self) -> bool {
+    pub(crate) fn must_hold_samples(&self) -> bool {
         self.is_live_owner()
             && !self.is_counter_ahead()
             && (!self.may_be_out_of_step() || self.fingerprint.is_only_image_replaced)
@@ -236,7 +236,7 @@ impl Evidence {
 
     /// Whether the sample of an untracked write counts too. An operator may overwrite that write in an imported file, but
     /// changes the file's time.
-    pub(super) fn must_hold_last_write(&self) -> bool {
+    pub(crate) fn must_hold_last_write(&self) -> bool {
         !self.is_in_place
             || (self.was_counter_refused() && self.closing.edit == Some(Edit::Unchanged))
     }
@@ -246,7 +246,7 @@ impl Evidence {
     }
 
     /// Whether a wrong sample may be only a damaged block. The checksums must then keep every wrong block from being served.
-    pub(super) fn may_go_on_damaged(&self) -> bool {
+    pub(crate) fn may_go_on_damaged(&self) -> bool {
         self.do_checksums_belong() && !self.is_edited()
     }
 

@@ -13,20 +13,18 @@
 //! | samples of the last writes | an image that lacks a flushed write, whatever its times say |
 //! | the sync counter | the same, for an image on a file system of its own |
 //!
-//! [`gather`] reads them into an [`Evidence`], and [`judge`] alone decides what follows. Suppose that the agent is killed,
+//! `volume/evidence.rs` reads them into an [`Evidence`], and [`judge`] alone decides what follows. Suppose that the agent is killed,
 //! and `cp` writes an older image over its own. The fingerprint still fits, and the new time looks like a last write. But
 //! the seal is gone, so the copy is in doubt, claims no write of its epoch, and computes its checksums anew.
 
 pub(crate) mod closed;
 mod doubt;
 mod fingerprint;
-mod gather;
 mod judge;
 pub(crate) mod seal;
 mod stamp;
 
 pub(crate) use self::doubt::DoubtFile;
 pub(crate) use self::fingerprint::{Caches, FileHistory, has_latest_writes};
-pub(crate) use self::gather::open_files;
-pub(crate) use self::judge::{Evidence, Fit, Verdict, judge};
+pub(crate) use self::judge::{Counter, Evidence, Fit, Samples, Verdict, judge};
 pub(crate) use self::stamp::ImageStamp;

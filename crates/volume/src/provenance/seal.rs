@@ -111,7 +111,7 @@ pub(crate) fn store(
 }
 
 /// Returns what has become of the seal of the image of a disk of `size_bytes`.
-pub(super) fn find(
+pub(crate) fn find(
     directory: &dyn Directory,
     identity: &Identity,
     size_bytes: u64,

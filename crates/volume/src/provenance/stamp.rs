@@ -69,7 +69,7 @@ impl SeenImage {
     clippy::struct_excessive_bools,
     reason = "each is a finding of its own"
 )]
-pub(super) struct StampFinding {
+pub(crate) struct StampFinding {
     /// What an earlier opening has stored in the place of the stamp.
     pub trusted_up_to: Option<Position>,
     /// Whether a program has given the image an earlier time. A power cut or a clock that is set back takes the time of
@@ -106,7 +106,7 @@ impl ImageStamp {
     }
 
     /// Compares the image with this stamp. The agent must not have touched the image since the stamp was read.
-    pub(super) fn compare(self, directory: &dyn Directory, identity: &Identity) -> StampFinding {
+    pub(crate) fn compare(self, directory: &dyn Directory, identity: &Identity) -> StampFinding {
         match self {
             Self::Absent => StampFinding::default(),
             Self::Seen(then) => SeenImage::now(directory, identity)

@@ -51,6 +51,3 @@ pub use peer_tracker::{CopyBatch, PeerTracker};
 pub(crate) use recovery::discard_logs;
 pub(crate) use samples::lacking_durable_writes;
 pub use tracker::{Tracker, TrackerTask};
-
-/// The file of an owner's log.
-pub(crate) const LOG_FILE: &str = "log";

@@ -13,12 +13,12 @@ use super::last_write;
 use crate::checksums::{Checksums, remove_files};
 use crate::error::VolumeError;
 use crate::image::Image;
+use crate::image::sync_counter::{ROLLED_BACK, SyncCounter};
 use crate::legacy::in_place::{self, is_open_in_qemu};
 use crate::provenance::{Evidence, FileHistory, Fit, Verdict, closed, judge, seal};
 use crate::replica::remove_pins;
 use crate::state::{Cache, Identity, Staging, StateFile};
 use crate::storage::{Directory, File, HOLE_MAP_FILE, Word};
-use crate::sync_counter::{ROLLED_BACK, SyncCounter};
 use crate::tracking::discard_logs;
 
 /// Opens the image of an existing copy, and returns it together with the verdict.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::Volume;
 use crate::crash;
 use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
@@ -18,7 +19,6 @@ use crate::new_image::NewImage;
 use crate::state::{Identity, StateFile};
 use crate::storage::{Directory, block_on};
 use crate::units::{BlockBitmap, BlockRange, ByteRange, block_count};
-use crate::volume::Volume;
 use crate::write_op::WriteOp;
 
 /// The new image, until it is complete.

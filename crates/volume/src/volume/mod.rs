@@ -3,6 +3,9 @@
 mod attributes;
 mod backups;
 mod committing;
+mod eager_flush;
+mod evidence;
+mod guest;
 mod image_file;
 mod interrupted;
 pub(crate) mod last_write;
@@ -24,6 +27,9 @@ use tokio::sync::Semaphore;
 
 pub use self::backups::ChangedBlocks;
 use self::committing::Commits;
+use self::eager_flush::EagerFlush;
+use self::guest::BLOCKING_JOBS_MAX;
+pub use self::guest::Staging;
 use self::last_write::LastWrite;
 pub use self::migration::Migration;
 pub use self::missing_writes::MissingWrites;
@@ -31,14 +37,12 @@ pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
 use crate::checksums::Checksums;
 use crate::differences::DifferencesFile;
-use crate::eager_flush::EagerFlush;
 use crate::gate::Gate;
-use crate::guest::BLOCKING_JOBS_MAX;
-use crate::image::Image;
+use crate::image::{Image, UnreadableBlocks};
 use crate::io_wait::IoWaits;
 use crate::legacy::in_place;
 use crate::notes::NotesFile;
-use crate::provenance::{self, DoubtFile, FileHistory, Fit, Verdict, closed};
+use crate::provenance::{DoubtFile, FileHistory, Fit, Verdict, closed};
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
 use crate::storage::{Directory, Piece, Slot, Witness, Word, block_on, free_memory};
@@ -46,7 +50,6 @@ use crate::sync_ack::SyncAckWaiter;
 use crate::tracking::{Backpressure, Tracker};
 use crate::uncompared::UncomparedStandbys;
 use crate::units::{BLOCK_BYTES, BlockRange, block_count};
-use crate::unreadable::UnreadableBlocks;
 use crate::write_op::WriteOp;
 
 /// One open copy of a disk, which is a directory with an image and some small files.
@@ -222,7 +225,7 @@ impl Volume {
         in_place::tidy(&*directory);
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
-        let (state, doubt, evidence) = provenance::open_files(&directory, &identity)?;
+        let (state, doubt, evidence) = evidence::open_files(&directory, &identity)?;
         let (image, verdict) = image_file::open(&directory, &identity, &state, evidence)?;
         let Verdict {
             files, writes, fit, ..

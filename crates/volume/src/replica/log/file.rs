@@ -21,10 +21,10 @@ use super::buffer::{Frames, LogBuffer};
 use super::segment::Records;
 use crate::error::Corruption;
 use crate::log::Record;
-use crate::log::frame::{Head, Link, encode, zeroes};
+use crate::log::frame::{Head, Link, encode};
 use crate::storage::{
     File, Operation, block_on, is_media_error, is_out_of_space, poll_ring, read_each_block,
-    sync_and_evict,
+    sync_and_evict, zeroes,
 };
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, within};
 use crate::write_op::WriteOp;

@@ -14,11 +14,11 @@ use crate::crash;
 use crate::image::Image;
 use crate::log::frame::frame_bytes;
 use crate::log::{Log, Record};
+use crate::state::LOG_FILE;
 use crate::storage::{
     Directory, Word, block_on, file_clock, is_blocking, is_out_of_space, on_blocking_thread,
     unblock,
 };
-use crate::tracking::LOG_FILE;
 use crate::tracking::batch::Batch;
 
 /// A log that is too short grows by this factor.

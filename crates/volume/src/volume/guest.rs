@@ -11,14 +11,13 @@ use tidewater_ownership::{Access, Requester, Sequence};
 use tidewater_waits::Cause;
 use tokio::sync::MutexGuard;
 
+use super::Volume;
 use crate::gate::GatePermit;
 use crate::image::{Room, WriteBatch};
-use crate::storage::is_mismatch;
-use crate::storage::{block_on, is_out_of_space, on_blocking_thread};
+use crate::storage::{block_on, is_mismatch, is_out_of_space, on_blocking_thread};
 use crate::sync_ack::{Asker, StandbyProgress};
 use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};
 use crate::units::{ByteRange, pieces, within};
-use crate::volume::Volume;
 use crate::write_op::WriteOp;
 
 /// How many blocking threads one copy's guests may use. Their work is mostly trims, which a file system makes

@@ -3,25 +3,24 @@
 use std::io;
 use std::sync::Arc;
 
-use super::closed::Closing;
-use super::doubt::DoubtFile;
-use super::fingerprint::{FileHistory, has_latest_writes};
-use super::judge::{Counter, Evidence, Samples, judge};
-use super::seal;
+use super::last_write;
 use crate::checksums::Checksums;
 use crate::image::Image;
+use crate::image::sync_counter::SyncCounter;
 use crate::notes::NotesFile;
+use crate::provenance::closed::Closing;
+use crate::provenance::{
+    Counter, DoubtFile, Evidence, FileHistory, Samples, has_latest_writes, judge, seal,
+};
 use crate::state::{Identity, StateFile, StoredState};
 use crate::storage::{Directory, File, Word};
-use crate::sync_counter::SyncCounter;
 use crate::tracking::lacking_durable_writes;
 use crate::units::ByteRange;
-use crate::volume::last_write;
 
 /// Opens the copy's state and its doubt, and returns them with the evidence that takes no open image.
 ///
 /// Opening the state file renews its stamp and its times. So the verdict so far is stored first.
-pub(crate) fn open_files(
+pub(super) fn open_files(
     directory: &Arc<dyn Directory>,
     identity: &Identity,
 ) -> io::Result<(Arc<StateFile>, DoubtFile, Evidence)> {
@@ -80,7 +79,7 @@ impl Evidence {
 
     /// Adds what the locked image in `file` says, and returns the sampled writes that it lacks. `counter` is present if the
     /// image needs a sync counter, and then holds one unless the image is behind.
-    pub(crate) fn add_image(
+    pub(super) fn add_image(
         &mut self,
         shared: &Arc<dyn Directory>,
         identity: &Identity,

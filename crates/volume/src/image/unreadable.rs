@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewater_ownership::DiskId;
 use tokio::sync::watch;
 
-use crate::image::Image;
+use super::Image;
 use crate::lost_marks::LostMarks;
 use crate::state::IDENTITY_FILE;
 use crate::storage::{Directory, LazySlot, Operation, Slot, block_on, is_corrupt};

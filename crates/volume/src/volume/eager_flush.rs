@@ -12,7 +12,7 @@ use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::volume::Volume;
+use super::Volume;
 
 /// After this many flushes of one write each, another is expected. A wrong guess costs one needless sync.
 const STREAK_MIN: u32 = 8;
