@@ -102,6 +102,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [parallel-flush](parallel-flush.md) | an owner and its sync standby sync at once, driven by the guest's own thread |
 | [standby-buffer](standby-buffer.md) | a sync standby acknowledges unflushed writes from shared memory |
 | [commit-timeline](commit-timeline.md) | where a commit's time goes on both hosts, its limit, and what each change gained |
+| [one-write-path](one-write-path.md) | one way to write an image, and the rule that nothing blocks a thread with requests |
 | [provenance](provenance.md) | one verdict on whether a copy's files were put back, the seals, and when checksums are kept |
 | [checksums](checksums.md) | a checksum for each block, such that no crash makes a block look damaged, and what it costs |
 | [lost-blocks](lost-blocks.md) | a lost sector travels as a mark in the image |

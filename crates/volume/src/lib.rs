@@ -10,9 +10,9 @@
 //!
 //! In this crate a *write* is any [`WriteOp`], so it includes trims and zeroing.
 //!
-//! The guest's requests and the waits at the [`Gate`] are asynchronous. Everything else blocks,
-//! with its I/O at depth inside [`block_on`]. All of it reaches the device only through the traits in [`storage`], so that a simulation can run it step
-//! by step and cut the power anywhere.
+//! The guest's requests, the waits at the [`Gate`] and the image's write path are asynchronous. Most else blocks, with its
+//! I/O at depth inside [`block_on`], and asynchronous code calls it only through [`unblock`]. All of it reaches the device
+//! only through the traits in [`storage`], so that a simulation can run it step by step and cut the power anywhere.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
