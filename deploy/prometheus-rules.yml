@@ -39,6 +39,12 @@ groups:
           severity: critical
         annotations:
           summary: A guest gets only errors from its disk. Run `tidewater alerts` to see which, and stop or restart its VM.
+      - alert: TidewaterSecondWriter
+        expr: max(cluster:tidewater_alerts{kind="second_writer"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: Clients at two addresses want to write to one disk. Run `tidewater alerts` to see which, and stop the second.
       - alert: TidewaterHandoverPending
         expr: max(cluster:tidewater_alerts{kind="handover_pending"}) > 0
         labels:

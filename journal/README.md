@@ -31,6 +31,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [needed-waits](needed-waits.md) | the history that would lose data without each wait |
 | [guests-that-may-still-be-there](guests-that-may-still-be-there.md) | how an agent knows that a guest has not left |
 | [newcomers](newcomers.md) | when a guest on a plain export must show that it is alive |
+| [plain-writers](plain-writers.md) | one address at a time writes through a plain export |
 | [old-orders-and-overlays](old-orders-and-overlays.md) | what may end or start a VM under libvirt |
 | [failed-flushes](failed-flushes.md) | treating a failed flush as a power cut |
 | [new-blocks](new-blocks.md) | undoing the writes to new blocks after a failed flush |

@@ -16,8 +16,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
     AttachmentNumber, Attachments, BackupId, Change, CopyId, CopyLocation, Cut, DiskId, DiskName,
-    DiskRecord, DriveId, DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, Position,
-    Provisioning, ReplicaNotes, RunId,
+    DiskRecord, DriveId, DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats,
+    PlainClient, Position, Provisioning, ReplicaNotes, RunId,
 };
 use tidewater_version::Version;
 
@@ -267,6 +267,9 @@ pub struct Report {
     /// The disks whose hypervisor on this host has connected over vhost-user, and has never set that up.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub mute_guests: BTreeSet<DiskName>,
+    /// The disks on this host whose plain exports have a writer, each with that and a client which it keeps from writing.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub second_writers: BTreeMap<DiskName, (PlainClient, PlainClient)>,
     /// The attached disks that had a guest on NBD when the agent last stopped, and have had none since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub absent_guests: BTreeSet<DiskName>,

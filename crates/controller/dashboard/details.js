@@ -67,7 +67,7 @@ export async function refreshDisk() {
       fact("Promotable", standby && promotable(standby)),
       fact("Last scrubbed", standby?.scrubbed_at && moment(standby.scrubbed_at)),
     ),
-    el("p.muted", "Attach at ", el("code", disk.attach_uri)),
+    el("p.muted", "Tools connect to ", el("code", disk.attach_uri)),
     part("Guests"),
     guests.length > 0 && table(["Host", "What its guest may do"], guests),
     !disk.writer && el("p.muted", "No attachment has the right to write, so any client of its plain exports may."),

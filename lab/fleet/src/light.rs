@@ -299,6 +299,7 @@ impl Agent {
             guests: Default::default(),
             failing_guests: Default::default(),
             mute_guests: Default::default(),
+            second_writers: Default::default(),
             absent_guests: Default::default(),
             fenced_guests: Some(Default::default()),
             unwritten_runs: Default::default(),

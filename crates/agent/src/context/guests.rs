@@ -1,11 +1,11 @@
 //! Which of the guests on this host get only errors or hang, for the reports.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_ownership::{DiskId, DiskName};
+use tidewater_ownership::{DiskId, DiskName, PlainClient};
 
 /// A guest that has no connection may be on its way back for this long. QEMU's NBD client tries at
 /// least every 16 s while it has a request.
@@ -61,6 +61,8 @@ pub(crate) struct Guests {
     connected: Mutex<Vec<Connected>>,
     /// For each disk, when a client last asked for an export that will never work again.
     refused_at: Mutex<HashMap<DiskName, Instant>>,
+    /// For each disk that is owned here, the writer that has last kept another client out, that client, and when.
+    second_writers: Mutex<HashMap<DiskName, ([PlainClient; 2], Instant)>>,
 }
 
 impl Guests {
@@ -80,6 +82,30 @@ impl Guests {
     /// Notes that a guest of `disk` tried to reconnect to an export that will never work again.
     pub(crate) fn note_refusal(&self, disk: &DiskName) {
         self.refused_at.lock().insert(disk.clone(), Instant::now());
+    }
+
+    /// Notes that `first` keeps `second` from writing to `disk`. Returns whether that is news.
+    pub(crate) fn note_second_writer(
+        &self,
+        disk: DiskName,
+        first: &PlainClient,
+        second: &PlainClient,
+    ) -> bool {
+        let clients = [first.clone(), second.clone()];
+        self.second_writers
+            .lock()
+            .insert(disk, (clients, Instant::now()))
+            .is_none()
+    }
+
+    /// The disks to which two addresses have lately tried to write, with the first and the second.
+    pub(crate) fn second_writers(&self) -> BTreeMap<DiskName, (PlainClient, PlainClient)> {
+        let mut all = self.second_writers.lock();
+        all.retain(|_, (_, at)| at.elapsed() < RETURN_TIMEOUT);
+        BTreeMap::from_iter(
+            all.iter()
+                .map(|(disk, (clients, _))| (disk.clone(), clients.clone().into())),
+        )
     }
 
     /// The disks that have a guest here which gets only errors.

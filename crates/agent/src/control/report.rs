@@ -364,6 +364,7 @@ impl Reporter {
             fenced_guests: Some(host.guest_list.fenced(host)),
             unwritten_runs: host.guest_list.unwritten_runs(host),
             found_sockets: host.found_sockets.lock().clone(),
+            second_writers: context.guests.second_writers(),
             mute_guests: context.guests.mute(&known),
             forwarders: context.sessions.to_report(),
             sockets: host.sockets.lock().clone(),

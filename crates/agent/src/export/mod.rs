@@ -17,6 +17,7 @@ mod own_copy;
 pub(crate) mod owner_proxy;
 pub(crate) mod remote_clients;
 mod runs;
+pub(crate) mod second_writers;
 mod silence;
 mod sockets;
 mod unix;

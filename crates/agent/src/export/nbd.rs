@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,12 +17,12 @@ use tidewater_volume::READERS_BYTES_MAX;
 use tokio::time::timeout;
 
 use super::backup::BackupDevice;
-use super::connections::Ordered;
 use super::names::{ExportName, FOLLOW};
 use super::own_copy::OwnCopy;
 use super::owner_proxy::{Follower, OwnerProxy};
 use super::remote_clients::Listed;
 use super::runs::{Presence, Runs, Turned, identify};
+use super::second_writers::{Answer, Queue, Seat};
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
 use crate::copy::BackupError;
 use crate::export::frozen_view::FrozenDevice;
@@ -49,6 +49,8 @@ pub(crate) struct Export {
     counted: GuestConnection,
     presence: Option<Presence>,
     listed: OnceLock<Option<Listed>>,
+    /// Only the client of a plain export that can be written has one.
+    seat: OnceLock<Arc<Seat>>,
     /// Whether the export's name stops working once writes may have been lost.
     names_write_session: bool,
     /// Whether each write must be durable before its reply. A client that reconnects by a name which always works
@@ -57,6 +59,36 @@ pub(crate) struct Export {
 }
 
 impl Export {
+    pub(super) fn seat(&self) -> Option<&Arc<Seat>> {
+        self.seat.get()
+    }
+
+    fn take_seat(&self, host: &Host, socket: Arc<OwnedFd>) {
+        let seat = |disk| {
+            let group = host.connections.group(disk, Requester::Plain);
+            Arc::clone(
+                self.seat
+                    .get_or_init(|| Seat::of_socket(group, host.context.name(), socket).into()),
+            )
+        };
+        match &self.kind {
+            Kind::Own(own) => own.set_seat(seat(own.disk())),
+            Kind::Follow(proxy) if proxy.requester() == Requester::Plain => {
+                proxy.set_seat(seat(proxy.record().id))
+            }
+            Kind::Follow(_) | Kind::Frozen(_) | Kind::Backup(_) => {}
+        }
+    }
+
+    /// Asks what keeps the client from writing. Returns `None` if the owner cannot be asked just now.
+    pub(super) async fn ask_owner(&self) -> Option<Answer> {
+        match &self.kind {
+            Kind::Own(own) => Some(own.ask()),
+            Kind::Follow(proxy) => proxy.ask().await,
+            Kind::Frozen(_) | Kind::Backup(_) => Some(None),
+        }
+    }
+
     fn set_leaving(&self, is_leaving: bool) {
         if let Some(presence) = &self.presence {
             presence.set_leaving(is_leaving);
@@ -73,7 +105,7 @@ enum Kind {
 }
 
 impl tidewater_nbd::Exports for Exports {
-    type Device = Ordered<Export>;
+    type Device = Queue;
 
     fn list(&self, peer: &Peer) -> Vec<String> {
         let is_served = |disk: &Disk, record: &DiskRecord| {
@@ -137,6 +169,7 @@ impl tidewater_nbd::Exports for Exports {
             counted: self.0.count_guest(disk, &name),
             presence,
             listed: OnceLock::new(),
+            seat: OnceLock::new(),
             names_write_session: write_session.is_some(),
             writes_through: false.into(),
         };
@@ -147,7 +180,7 @@ impl tidewater_nbd::Exports for Exports {
         if let Kind::Follow(proxy) = &ordered.inner().kind {
             proxy.set_guest(ordered.client());
         }
-        Ok(ordered)
+        Ok(Queue::new(ordered))
     }
 
     fn dirty_bitmap(&self, export: &str, peer: &Peer) -> Option<String> {
@@ -156,18 +189,20 @@ impl tidewater_nbd::Exports for Exports {
         open.0.changes.as_ref().map(|(since, _)| since.to_string())
     }
 
-    fn expect_reconnects(&self, device: &Self::Device) {
+    fn expect_reconnects(&self, Queue { device, .. }: &Queue) {
         let export = device.inner();
         (export.writes_through).store(!export.names_write_session, Ordering::Relaxed);
     }
 
-    fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
+    fn connected(&self, Queue { device, .. }: &Queue, socket: BorrowedFd<'_>) -> io::Result<()> {
         (device.inner().listed).get_or_init(|| Listed::new(&self.0, socket));
-        device.set_socket(socket.try_clone_to_owned()?.into());
+        let socket = Arc::new(socket.try_clone_to_owned()?);
+        device.inner().take_seat(&self.0, Arc::clone(&socket));
+        device.set_socket(socket);
         Ok(())
     }
 
-    fn thread_group(&self, device: &Self::Device) -> u64 {
+    fn thread_group(&self, Queue { device, .. }: &Queue) -> u64 {
         device.inner().thread_group
     }
 }

@@ -8,9 +8,9 @@ use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
 use tidewater_ownership::DiskName;
 
-use super::connections::Ordered;
 use super::names::ExportName;
-use super::nbd::{Export, Exports};
+use super::nbd::Exports;
+use super::second_writers::Queue;
 use crate::context::{GuestActivity, GuestEntry};
 use crate::host::GuestConnection;
 
@@ -26,7 +26,7 @@ pub(super) struct OneDisk {
 #[derive(Debug)]
 pub(super) enum Device {
     Serving {
-        export: Box<Ordered<Export>>,
+        export: Box<Queue>,
         /// A plain export only reads and flushes, and its client is no run.
         is_plain: bool,
     },

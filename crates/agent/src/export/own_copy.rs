@@ -1,6 +1,6 @@
 //! This host's own copy as a block device for one connection. It never forwards a request.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
@@ -8,6 +8,7 @@ use tidewater_ownership::DiskId;
 use tidewater_ownership::Requester;
 use tokio_util::sync::CancellationToken;
 
+use super::second_writers::{Answer, Seat};
 use crate::copy::LocalCopy;
 
 /// A device that is bound to one copy. Once that copy is stale, the device refuses every request
@@ -18,6 +19,7 @@ pub(crate) struct OwnCopy {
     /// Whether the device goes on after the copy has been opened anew with a new image.
     outlasts_migration: bool,
     requester: Requester,
+    seat: OnceLock<Arc<Seat>>,
     hung_up: CancellationToken,
 }
 
@@ -31,6 +33,7 @@ impl OwnCopy {
             copy: copy.into(),
             outlasts_migration: false,
             requester,
+            seat: OnceLock::new(),
             hung_up: CancellationToken::new(),
         }
     }
@@ -43,11 +46,25 @@ impl OwnCopy {
         }
     }
 
+    /// Names the client, if it uses a plain export. This must be done before the first write.
+    pub(crate) fn set_seat(&self, seat: Arc<Seat>) {
+        self.seat.get_or_init(|| seat);
+    }
+
+    /// What keeps that client from writing.
+    pub(super) fn ask(&self) -> Answer {
+        let copy = Arc::clone(&self.copy.lock());
+        self.seat.get()?.ask(&copy)
+    }
+
     async fn execute_on(&self, copy: &LocalCopy, request: Request) -> Result<Reply, Error> {
         if !copy.has_opened() {
             let decided = self.hung_up.run_until_cancelled(copy.ownership());
             Box::pin(decided).await.flatten().ok_or(Error::NotOwner)?;
         }
+        self.seat
+            .get()
+            .map_or(Ok(()), |seat| seat.admit(copy, &request))?;
         (copy.execute(self.requester, request, self.hung_up.cancelled())).await
     }
 }

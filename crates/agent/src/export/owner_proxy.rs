@@ -26,12 +26,14 @@ use tidewater_ownership::{
     Attachment, ConnectionNumber, CopyId, DiskId, DiskRecord, Epoch, Requester, Stamp, WriteSession,
 };
 use tidewater_transport::ClientCertProof;
+use tidewater_version::Version;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::connections::{Client as Guest, Group};
 use super::own_copy::OwnCopy;
+use super::second_writers::{Answer, Seat};
 use super::silence::{Outstanding, SocketWatch};
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::copy::LocalCopy;
@@ -79,6 +81,9 @@ pub(crate) struct OwnerProxy {
     cert_proof: Option<ClientCertProof>,
     /// The guest, if it uses a plain export.
     plain_guest: OnceLock<Arc<Guest>>,
+    /// That guest's place among the disk's writers, and whether any owner has taken a write of it.
+    seat: OnceLock<Arc<Seat>>,
+    has_written: AtomicBool,
     /// When the latest route was made before which another guest may have begun unseen.
     routed_at: AtomicU64,
     /// The epoch and the stamp of the latest route, if its owner has given them.
@@ -181,6 +186,8 @@ impl OwnerProxy {
             group,
             cert_proof: None,
             plain_guest: OnceLock::new(),
+            seat: OnceLock::new(),
+            has_written: false.into(),
             routed_at: 0.into(),
             stamp: None.into(),
             known_to: None.into(),
@@ -206,6 +213,38 @@ impl OwnerProxy {
     pub(super) fn set_guest(&self, guest: Arc<Guest>) {
         if self.requester == Requester::Plain {
             self.plain_guest.get_or_init(|| guest);
+        }
+    }
+
+    /// Says where the client of a plain export is. This must be done before the first route is made.
+    pub(super) fn set_seat(&self, seat: Arc<Seat>) {
+        self.seat.get_or_init(|| seat);
+    }
+
+    /// Asks the owner what keeps that client from writing. Returns `None` if the owner cannot be asked just now.
+    pub(super) async fn ask(&self) -> Option<Answer> {
+        let (context, record, owner) = (&self.host.context, self.record(), self.owner());
+        let is_open =
+            record.attachments.live().is_empty() && !record.has_session_ended(self.write_session);
+        let Some(seat) = self.seat.get().filter(|_| is_open) else {
+            return Some(None);
+        };
+        if owner.host == *context.name() {
+            return Some(seat.ask(&*self.host.disk(record.id)?.copy(owner.copy)?));
+        } else if !context.has_version(Version::ONE_PLAIN_WRITER) {
+            return Some(None);
+        }
+        let hello = PeerHello {
+            disk: record.id,
+            copy: owner.copy,
+            request: PeerRequest::Rivalry {
+                client: seat.client.clone(),
+                cert_proof: self.cert_proof.clone(),
+            },
+        };
+        match dial_at(context, &owner.host, self.address_of(&owner)?, &hello).await {
+            Ok((_, PeerResponse::Rivalry(answer), _)) => Some(answer),
+            _ => None,
         }
     }
 
@@ -407,11 +446,14 @@ impl OwnerProxy {
         owner: &Redirect,
         search: &Search,
     ) -> Option<(Route, Option<(Epoch, Stamp)>)> {
-        let context = &self.host.context;
+        let (context, has_written) = (&self.host.context, self.has_written.load(Ordering::Relaxed));
         if owner.host == *context.name() {
             search.note_answer();
             let copy = self.host.disk(disk)?.copy(owner.copy)?;
             let since = copy.ownership().await?;
+            if let Some(seat) = self.seat.get().filter(|_| has_written) {
+                seat.join();
+            }
             let stamp = (self.plain_guest.get())
                 .and_then(|_| newcomers::stamp(&self.host, &copy, context.name()));
             return (self.accepts_size(copy.volume.size_bytes()))
@@ -430,7 +472,15 @@ impl OwnerProxy {
             is_known: is_served || *self.known_to.lock() == Some(owner.copy),
             has_write: Arc::strong_count(&self.writes) > 1,
         };
+        let seat = (self.seat.get()).filter(|_| context.has_version(Version::ONE_PLAIN_WRITER));
         let request = match self.plain_guest.get() {
+            _ if let Some(seat) = seat => PeerRequest::RelayFrom {
+                session,
+                cert_proof,
+                standing,
+                address: seat.client.address,
+                has_written,
+            },
             None => PeerRequest::Forward {
                 session,
                 cert_proof,
@@ -659,8 +709,13 @@ impl BlockDevice for OwnerProxy {
                         request.check(&OwnCopy::new(Arc::clone(copy), requester))?;
                     }
                     Some(
-                        copy.execute(requester, request.clone(), self.hung_up.cancelled())
-                            .await,
+                        match self.seat.get().map(|seat| seat.admit(copy, &request)) {
+                            Some(Err(refusal)) => Err(refusal),
+                            _ => {
+                                copy.execute(requester, request.clone(), self.hung_up.cancelled())
+                                    .await
+                            }
+                        },
                     )
                 }
                 // A revoked write could still overtake a write that was sent on this session.
@@ -694,6 +749,8 @@ impl BlockDevice for OwnerProxy {
                         && (request.is_write() || matches!(request, Request::Read { .. }))
                     {
                         self.is_served.store(true, Ordering::Relaxed);
+                        self.has_written
+                            .fetch_or(request.is_write(), Ordering::Relaxed);
                     }
                     return reply;
                 }

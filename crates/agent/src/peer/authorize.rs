@@ -13,13 +13,15 @@ use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
 
 use crate::copy::{LocalCopy, LocalRole};
+use crate::export::second_writers;
 use crate::host::Host;
 use crate::host::disk::Disk;
 use crate::peer::access::{admit, check_disk, is_owner, no_part};
 use crate::peer::handshake::{
-    BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session, Standing,
+    BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session,
     read_hello, send_response,
 };
+use crate::peer::sessions::Relay;
 use crate::peer::{newcomers, reach};
 
 /// How long a peer waits for a copy that this host may be about to learn of, or to open. It is
@@ -49,7 +51,7 @@ pub(super) enum Grant {
         session: Session,
         guest: Option<Identity>,
         /// For a [`PeerRequest::Relay`], what the guest is to this owner.
-        relay: Option<Standing>,
+        relay: Option<Relay>,
     },
     /// Read this standby's recovery point, to rebuild the owner.
     Fetch { copy: Arc<LocalCopy>, epoch: Epoch },
@@ -141,6 +143,11 @@ impl PeerAuthorizer {
                 ref session,
                 ref cert_proof,
                 ..
+            }
+            | PeerRequest::RelayFrom {
+                ref session,
+                ref cert_proof,
+                ..
             } => {
                 // No host may end the sessions of another.
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
@@ -158,11 +165,22 @@ impl PeerAuthorizer {
                     session: session.clone(),
                     guest,
                     relay: match hello.request {
-                        PeerRequest::Relay { standing, .. }
-                            if session.requester == Requester::Plain =>
-                        {
-                            Some(standing)
-                        }
+                        _ if session.requester != Requester::Plain => None,
+                        PeerRequest::Relay { standing, .. } => Some(Relay {
+                            standing,
+                            address: None,
+                            has_written: false,
+                        }),
+                        PeerRequest::RelayFrom {
+                            standing,
+                            address,
+                            has_written,
+                            ..
+                        } => Some(Relay {
+                            standing,
+                            address: Some(address),
+                            has_written,
+                        }),
                         _ => None,
                     },
                 });
@@ -297,6 +315,20 @@ impl PeerAuthorizer {
                 newcomers::inherit(&self.host, &copy, ended, stamps.clone());
                 return Err(PeerResponse::Done);
             }
+            PeerRequest::Rivalry {
+                ref client,
+                ref cert_proof,
+            } => {
+                (self.check_forwarder(&disk, peer, cert_proof.as_ref())).await?;
+                return Err(PeerResponse::Rivalry(second_writers::answer(
+                    &self.host, &copy, client,
+                )));
+            }
+            PeerRequest::InheritWriter(ref client) => {
+                self.check_forwarder(&disk, peer, None).await?;
+                second_writers::inherit(&self.host, &copy, client.clone());
+                return Err(PeerResponse::Done);
+            }
             PeerRequest::Template(ref name) => {
                 let new = self.check_new_disk(name, hello.disk, peer).await?;
                 return Ok(Grant::Template { copy, new });
@@ -341,8 +373,9 @@ impl PeerAuthorizer {
     /// Returns the disk's owner, if the peer wants to forward requests to a copy that will never serve again.
     /// That copy may be gone already, and the peer may be unable to ask a controller.
     async fn redirect(&self, hello: &PeerHello, peer: Option<&Identity>) -> Option<Redirect> {
-        let (PeerRequest::Forward { cert_proof, .. } | PeerRequest::Relay { cert_proof, .. }) =
-            &hello.request
+        let (PeerRequest::Forward { cert_proof, .. }
+        | PeerRequest::Relay { cert_proof, .. }
+        | PeerRequest::RelayFrom { cert_proof, .. }) = &hello.request
         else {
             return None;
         };
@@ -448,7 +481,9 @@ impl PeerAuthorizer {
         let copy = disk.await_copy(hello.copy).await;
         let copy = copy.ok_or_else(|| PeerResponse::Refused(disk.why_missing(hello.copy)))?;
         match hello.request {
-            PeerRequest::Forward { .. } | PeerRequest::Relay { .. } => {
+            PeerRequest::Forward { .. }
+            | PeerRequest::Relay { .. }
+            | PeerRequest::RelayFrom { .. } => {
                 // The session checks the outcome. Only the wait for it is needed here.
                 copy.ownership().await;
             }

@@ -15,8 +15,8 @@ use socket2::SockRef;
 use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    Attachments, BackupId, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch, Gaps, HostName,
-    Position, Requester, Stamp, Stamps,
+    Attachments, BackupId, ClientAddress, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch,
+    Gaps, HostName, PlainClient, Position, Requester, Rivalry, Stamp, Stamps,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
@@ -179,6 +179,28 @@ pub enum PeerRequest {
         /// The numbers of the blocks.
         blocks: Vec<u64>,
     },
+    /// Like [`PeerRequest::Relay`], with what the owner needs in order to let one address write at a time.
+    RelayFrom {
+        /// Whose requests they are.
+        session: Session,
+        /// Proof of the guest's certificate.
+        cert_proof: Option<ClientCertProof>,
+        /// What has happened on the guest's connection so far.
+        standing: Standing,
+        /// Where the guest is.
+        address: ClientAddress,
+        /// Whether any owner has taken a write on that connection.
+        has_written: bool,
+    },
+    /// A host wants to know what keeps a client of a plain export from writing.
+    Rivalry {
+        /// That client.
+        client: PlainClient,
+        /// Proof of its certificate. A host with no part in the disk needs it.
+        cert_proof: Option<ClientCertProof>,
+    },
+    /// The source of a handoff names the client that writes through the plain exports.
+    InheritWriter(PlainClient),
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -292,6 +314,8 @@ pub enum PeerResponse {
     /// The data of each of the first blocks that were asked for. It is empty if the copy cannot read it.
     /// One more empty block follows if they are from a standby's newest recovery point.
     Blocks(Vec<Vec<u8>>),
+    /// The copy's latest epoch and what keeps the client from writing, unless the copy takes no plain writes at all.
+    Rivalry(Option<(Epoch, Rivalry)>),
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
@@ -498,6 +522,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
     let carries_nbd = match hello.request {
         Forward { .. }
         | Relay { .. }
+        | RelayFrom { .. }
         | Fetch { .. }
         | Point { .. }
         | Tail { .. }
@@ -515,6 +540,8 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | Verdict { .. }
         | PeerRequest::Stamp { .. }
         | InheritStamps { .. }
+        | PeerRequest::Rivalry { .. }
+        | InheritWriter(_)
         | RetiredIsGuestRunning
         | RetiredBoot
         | RetiredHasHypervisor => false,

@@ -15,7 +15,7 @@ fn random() -> Stamp {
     Stamp(fastrand::u64(..))
 }
 
-fn plain_group<'a>(host: &Host, copy: &'a LocalCopy) -> &'a Group {
+pub(crate) fn plain_group<'a>(host: &Host, copy: &'a LocalCopy) -> &'a Group {
     let disk = copy.volume.identity().disk;
     (copy.plain_group).get_or_init(|| host.connections.group(disk, Requester::Plain))
 }

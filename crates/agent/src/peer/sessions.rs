@@ -12,11 +12,12 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewater_ownership::{CopyId, DiskName, HostName};
+use tidewater_ownership::{ClientAddress, CopyId, DiskName, HostName, PlainClient};
 use tidewater_transport::{Connection, Identity};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::copy::{LocalCopy, LocalRole};
+use crate::export::second_writers::Seat;
 use crate::export::{Connections, OwnCopy};
 use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{PeerResponse, Session, Standing, send_response};
@@ -36,6 +37,15 @@ pub(crate) struct Sessions {
     open: Mutex<Vec<Weak<OpenSession>>>,
     /// When each host last began a session of each disk, until a leader has heard of that.
     unreported: Mutex<BTreeMap<(DiskName, HostName), Instant>>,
+}
+
+/// What the forwarding host says of a guest on a plain export.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Relay {
+    pub standing: Standing,
+    /// It is not sent until the cluster's upgrade is finished.
+    pub address: Option<ClientAddress>,
+    pub has_written: bool,
 }
 
 /// A session, for as long as any of its requests may run.
@@ -59,7 +69,7 @@ impl Sessions {
         copy: Arc<LocalCopy>,
         session: Session,
         guest: Option<Identity>,
-        relay: Option<Standing>,
+        relay: Option<Relay>,
     ) -> io::Result<()> {
         let Some(open) = self.open(&copy, session).await else {
             let refusal = PeerResponse::Refused("too late, or too many sessions".into());
@@ -102,15 +112,36 @@ impl Sessions {
         let disk = copy.volume.identity().disk;
         let (context, served) = (Arc::clone(&copy.context), Arc::clone(&copy.volume));
         let pacer = pacer.for_guests_of(disk, &open.disk);
-        let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
+        let socket = Arc::new(connection.as_fd().try_clone_to_owned()?);
+        let device = OwnCopy::new(Arc::clone(&copy), requester);
+        if let Some(Relay {
+            address: Some(address),
+            has_written,
+            ..
+        }) = relay
+        {
+            let group = (copy.plain_group).get_or_init(|| connections.group(disk, requester));
+            let through = open.session.through.clone();
+            let seat = Seat::of_relay(
+                Arc::clone(group),
+                PlainClient { address, through },
+                Arc::clone(&socket),
+            );
+            if has_written {
+                seat.join();
+            }
+            device.set_seat(seat.into());
+        }
+        drop(copy);
+        let device = PacedReads::new(device, pacer);
         let device = connections.add(disk, requester, device);
         let device = match relay {
-            Some(standing) => device.relayed(open.session.through.clone(), standing),
+            Some(relay) => device.relayed(open.session.through.clone(), relay.standing),
             None => device,
         };
         let ended = threads::FORWARDED
             .serve(drive, connection, async move |mut connection| {
-                device.set_socket(connection.as_fd().try_clone_to_owned()?.into());
+                device.set_socket(socket);
                 send_response(&mut connection, &response).await?;
                 tidewater_nbd::transmit(connection, &device, stop).await
             })

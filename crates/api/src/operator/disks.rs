@@ -31,7 +31,8 @@ pub struct Disk {
     /// The host whose copy takes the guest's writes.
     #[schema(value_type = String)]
     pub owner: HostName,
-    /// The NBD URI, on the owner's host, of an export that follows the disk wherever it moves.
+    /// The NBD URI, on the owner's host, of an export that follows the disk wherever it moves. It is for tools.
+    /// A guest should be given an attachment.
     pub attach_uri: String,
     /// The owner's copy, and every other that is in use or that a disk can be recovered from.
     pub copies: Vec<DiskCopy>,

@@ -119,6 +119,8 @@ pub enum AlertKind {
     ImageInPlace,
     /// A host keeps disks on a drive with a volatile cache that other programs may write to.
     DriveShared,
+    /// Clients at two addresses want to write through a disk's plain exports, and the second is kept out.
+    SecondWriter,
 }
 
 impl AlertKind {
@@ -143,6 +145,7 @@ impl AlertKind {
         Self::CopyKept,
         Self::CopyDiffers,
         Self::GuestFailing,
+        Self::SecondWriter,
         Self::OwnerUnreachable,
         Self::StandbyLost,
         Self::StandbyReseeding,

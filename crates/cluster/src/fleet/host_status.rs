@@ -11,7 +11,8 @@ use tidewater_api::agent::{
 };
 use tidewater_api::drives::{DriveReport, HUNG, SpaceReport};
 use tidewater_ownership::{
-    AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId, RunId,
+    AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId, PlainClient,
+    RunId,
 };
 
 use super::activities::Activities;
@@ -72,6 +73,7 @@ pub struct HostStatus {
     pub guests: BTreeMap<DiskName, u32>,
     pub failing_guests: BTreeSet<DiskName>,
     pub mute_guests: BTreeSet<DiskName>,
+    pub second_writers: BTreeMap<DiskName, (PlainClient, PlainClient)>,
     pub absent_guests: BTreeSet<DiskName>,
     pub fenced_guests: Option<BTreeSet<DiskName>>,
     /// Pairs of runs, of which the second has left the disk as the first did.
@@ -195,6 +197,7 @@ impl HostStatus {
             guests: report.guests,
             failing_guests: report.failing_guests,
             mute_guests: report.mute_guests,
+            second_writers: report.second_writers,
             absent_guests: report.absent_guests,
             fenced_guests: report.fenced_guests,
             unwritten_runs: report.unwritten_runs,
@@ -233,6 +236,7 @@ impl HostStatus {
         let is_newly_vacant = |since: &Seconds| self.received - since < 2.0 * VACANT_SECONDS_MAX;
         !self.failing_guests.is_empty()
             || !self.mute_guests.is_empty()
+            || !self.second_writers.is_empty()
             || !self.awaiting_since.is_empty()
             || self.vacant_since.values().any(is_newly_vacant)
             || self.lost_revocation.is_some()

@@ -507,6 +507,7 @@ impl State {
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
             mute_guests: Default::default(),
+            second_writers: Default::default(),
             absent_guests: Default::default(),
             fenced_guests: Some(Default::default()),
             unwritten_runs: Default::default(),

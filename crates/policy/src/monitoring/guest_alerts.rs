@@ -5,6 +5,7 @@ use tidewater_api::libvirt::NOT_CATCHING_UP;
 use tidewater_cluster::Cluster;
 use tidewater_cluster::fleet::{Seconds, VACANT_SECONDS_MAX};
 use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_version::Version;
 
 use crate::facts::guests::has_guest;
 use crate::facts::machines;
@@ -34,12 +35,22 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
             _ => format!(
                 "a guest on {host} gets only errors from {disk}, because its unflushed writes may \
                  have been lost or it was fenced. Restart its VM with what `tidewater disk attach \
-                 {disk} --host {host}` prints. After a fence, that takes a new hypervisor. \
+                 {disk} --host {host}` prints. After a fence, or if no firmware opens its disks, that takes a new hypervisor. \
                  If the disk has just returned from another VM, it is enough to unplug it, run \
                  `tidewater disk set {disk} --vm VM`, and plug it in again"
             ),
         };
         firing.about_disk(AlertKind::GuestFailing, record, host, message);
+    }
+    let is_known = cluster.catalog.cluster_version() >= Version::ONE_PLAIN_WRITER;
+    for (disk, (first, second)) in status.second_writers.iter().filter(|_| is_known) {
+        if let Some(record) = record_of(disk) {
+            let message = format!(
+                "{first} has written to {disk}, so the writes of {second} wait or fail. If a VM was started twice, \
+                 stop the second first. Give a guest what `tidewater disk attach {disk} --host HOST` prints"
+            );
+            firing.about_disk(AlertKind::SecondWriter, record, host, message);
+        }
     }
     for record in status.mute_guests.iter().filter_map(record_of) {
         let message = format!(

@@ -44,7 +44,7 @@ pub fn can_judge(cluster: &Cluster, (kind, disk, host): &AlertKey) -> bool {
         // The registry says all that these need.
         PatchFailed | RolloutHalted | CopyKept | CopyDiffers | StandbySharesRack => true,
         HostDown | HostFull | HostSpaceLow | HostOvercommitted | DriveUnavailable
-        | GuestFailing => knows_hosts,
+        | GuestFailing | SecondWriter => knows_hosts,
         CertificateExpiry if host.is_none() => cluster.fleet.registry_troubles.is_some(),
         // These outlast the death of their host, so only its report ends them.
         CertificateExpiry | DriveShared => host.is_none_or(|it| cluster.host_status(it).is_some()),

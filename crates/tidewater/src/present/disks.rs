@@ -76,7 +76,11 @@ impl ForPeople for Disk {
             ),
             ("Waiting", self.waiting.as_ref().map(waiting)),
             ("Filling", self.filling.as_ref().map(filling)),
-            ("Attach", Some(self.attach_uri.clone())),
+            (
+                "For guests",
+                Some(format!("tidewater disk attach {} --host HOST", self.name)),
+            ),
+            ("For tools", Some(self.attach_uri.clone())),
             ("Holder", self.holder.as_ref().map(attachment)),
             ("Successor", self.successor.as_ref().map(attachment)),
             ("May write", Some(writer)),

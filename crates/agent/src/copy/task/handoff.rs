@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::CopyTask;
 use crate::context::sleep_with_jitter;
 use crate::copy::handle::{LocalCopy, OutgoingMove};
+use crate::export::second_writers;
 use crate::peer::{newcomers, reach};
 
 /// After a preparation that has taken this long, the registry is asked again whether it works. A guest
@@ -245,12 +246,13 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
     check_registry(copy).await?;
     let checked_at = Instant::now();
     let own_probe = check_guests(copy, attempt).await?;
-    let OutgoingMove { mirror, .. } = outgoing_move(copy, attempt)?;
+    let OutgoingMove { mirror, to, .. } = outgoing_move(copy, attempt)?;
     let prepared = mirror.prepare(attempt.from, other_copies(copy, attempt)?);
     prepared.await.map_err(command_failed)?;
     if let Some(probe) = own_probe {
         probe.run(&copy.context).await?;
     }
+    second_writers::hand_over(copy, &to).await;
     if checked_at.elapsed() >= REGISTRY_CHECK_LIFETIME {
         check_registry(copy).await?;
     }

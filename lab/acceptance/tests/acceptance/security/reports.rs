@@ -56,6 +56,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         forwarded_bytes_per_second: u64::MAX,
         failing_guests: Default::default(),
         mute_guests: Default::default(),
+        second_writers: Default::default(),
         file_bytes_max: None,
         system: None,
         longest_socket_name: None,
