@@ -45,6 +45,12 @@ impl DiskRecord {
     }
 }
 
+impl From<RunName> for ResumeName {
+    fn from(run: RunName) -> Self {
+        Self { run, seal: None }
+    }
+}
+
 impl fmt::Display for ResumeName {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.run.fmt(formatter)?;

@@ -156,18 +156,20 @@ class Handovers:
     def _resume(self, name: str, run: str | None, patience: float) -> dict[str, Any]:
         if run is None:
             raise TidewaterError(f"nothing shows that the saved memory matches the volume {name}. Reboot the server")
-        query = {"mode": "successor", "resume": self._ended_name(name, run, patience)}
+        ended = self._ended_name(name, run, patience)
+        # The run's own name makes the controller say why the memory is refused.
+        query = {"mode": "successor"} | ({"ended_run": ended} if ended else {"resume": run})
         successor = self._client.call("PUT", f"disks/{name}/attachments/{self._host}", query=query, patience=patience)
         return {"disk": name, "from": run, "to": successor["attachment"]}
 
-    def _ended_name(self, name: str, run: str, patience: float) -> str:
-        """The name that `run` has once it has ended. libvirt has ended QEMU with its save, so that memory is its last.
-
-        Any other name is refused, with the reason.
-        """
+    def _ended_name(self, name: str, run: str, patience: float) -> str | None:
+        """The name that `run` has once it has ended. libvirt has ended QEMU with its save, so that memory is its last."""
         end = time.monotonic() + PATIENCE_SECONDS
         while True:
             holder = self._client.call("GET", f"disks/{name}", patience=patience).get("holder") or {}
-            if holder.get("run") != run or holder.get("process") is None or time.monotonic() > end:
-                return str(holder.get("ended_run", run)) if holder.get("run") == run else run
+            if holder.get("run") != run:
+                return None
+            if holder.get("process") is None or time.monotonic() > end:
+                ended: str | None = holder.get("ended_run")
+                return ended
             time.sleep(ENDING_POLL_SECONDS)

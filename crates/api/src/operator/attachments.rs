@@ -16,15 +16,26 @@ pub struct AttachOptions {
     #[serde(default)]
     #[param(value_type = Option<String>)]
     pub mode: AttachMode,
-    /// The holder's `ended_run` after the guest's memory was saved. With `successor`, the request is refused unless that
-    /// is the disk's latest. With `force`, the host gets a successor regardless.
+    /// Like `ended_run`, with a run's own name. That is accepted only with `force`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<String>)]
-    pub resume: Option<ResumeName>,
+    pub resume: Option<RunName>,
     /// The host or the run that a `successor` migrates from. The request is refused unless that is the holder's.
     /// It is required while a fenced guest may still run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
+    /// The holder's `ended_run` after the guest's memory was saved. With `successor`, the request is refused unless that
+    /// is the disk's latest. With `force`, the host gets a successor regardless.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub ended_run: Option<ResumeName>,
+}
+
+impl AttachOptions {
+    /// The name that is given to saved memory, in either form.
+    pub fn saved(&self) -> Option<ResumeName> {
+        self.ended_run.or(self.resume.map(ResumeName::from))
+    }
 }
 
 /// The query of a request to detach a disk.

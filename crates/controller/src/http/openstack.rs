@@ -158,6 +158,7 @@ pub(super) fn authorize(
             |AttachOptions {
                  mode: _,
                  resume: _,
+                 ended_run: _,
                  from: _,
              }| (),
         ),

@@ -174,6 +174,7 @@ async fn a_successor_needs_a_source_that_holds_the_disk_and_runs(cluster: Cluste
         let options = AttachOptions {
             mode,
             resume: None,
+            ended_run: None,
             from,
         };
         cluster.client.attach_with(&db, &beech, options).await

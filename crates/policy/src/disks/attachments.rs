@@ -17,7 +17,7 @@ pub fn attaching(
     options: &AttachOptions,
 ) -> ApiResult<Vec<Change>> {
     let attach = |mode| Change::Attach(host.clone(), mode);
-    match (options.mode, options.resume, &options.from) {
+    match (options.mode, options.saved(), &options.from) {
         (AttachMode::Migrating, ..) => Err(ApiError::invalid(Refusal::Migrating)),
         (mode, None, None) | (mode @ AttachMode::Successor, None, _) => Ok(vec![attach(mode)]),
         (AttachMode::Successor, Some(name), None) => {
@@ -39,7 +39,7 @@ pub fn attaching(
             Change::TrustMemory,
         ]),
         _ => Err(ApiError::invalid(
-            "`resume` needs the mode `successor` or `force`, and `from` needs `successor` without `resume`",
+            "`ended_run` needs the mode `successor` or `force`, and `from` needs `successor` without `ended_run`",
         )),
     }
 }
@@ -56,7 +56,7 @@ pub fn expect_source(
     };
     let (disk, host, run) = (&record.name, &holder.host, record.run_name(holder.run()));
     let is_holder = |from: &String| [host.to_string(), run.to_string()].contains(from);
-    let problem = match (&options.from, options.resume) {
+    let problem = match (&options.from, options.saved()) {
         (Some(from), _) if !is_holder(from) => format!(
             "{disk} is held by the run {run} on {host}, and not by {from}. A guest that has lost the \
              disk cannot migrate with it, so stop that guest"

@@ -64,9 +64,11 @@ impl Attach {
         } else {
             AttachMode::Exclusive
         };
+        let ended_run = self.resume.filter(|it| *it != it.run.into());
         let options = AttachOptions {
             mode,
-            resume: self.resume,
+            resume: self.resume.filter(|_| ended_run.is_none()).map(|it| it.run),
+            ended_run,
             from: self.from,
         };
         output.show(&client.attach_with(&self.disk, &self.host, options).await?)
