@@ -22,8 +22,8 @@ still pointed upward in `policy`, and 20 of its modules formed one cycle. Moving
 ## What is left
 
 - `cluster` depends on tokio for one `Notify` and one `oneshot::Sender` in the leader's soft state. Asking whether a copy is sound records
-  that question, behind a lock of its own, so that one look-up has an effect. `policy` has no dependency that can do I/O, apart from the registry's types.
+  that question, behind a lock of its own, so that one look-up has an effect. `policy` does not depend on tokio itself.
 - Decisions still read the wall clock and draw random ids.
 - `Fleet` still has every subject's memory, though only as data.
-- Some small decisions are still beside their loops and handlers, as in `controller/tasks/gc.rs` and `controller/http/`.
+- Some small decisions are still beside their loops and handlers, as in `controller/reconciler/planning.rs` and `controller/http/`.
 - `cluster` and `policy` allow public items without comments. About 380 had none, most of them fields.

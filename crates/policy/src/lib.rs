@@ -14,7 +14,7 @@
 //! | what is true of one thing | `facts`, `health`, `capacity` |
 //! | what every change keeps to | `changes`, `checks`, `roll_call`, `nova`, `placement` |
 //! | the changes of one subject | `disks`, `hosts`, `standbys`, `moves`, `intents`, `vms`, `failover`, `power_off`, `upgrades` |
-//! | orders that span subjects | `reconciler`, `schedule`, `rebalance`, `rollout` |
+//! | orders that span subjects | `reconciler`, `schedule`, `rebalance`, `rollout`, `expiry` |
 //! | what others are told | `views`, `orders`, `reminders`, `events`, `monitoring` |
 //!
 //! Four names sound alike. `placement` says where something *may* go. The [planner](tidewater_planner) chooses among those
@@ -31,6 +31,7 @@ pub mod changes;
 pub mod checks;
 pub mod disks;
 pub mod events;
+pub mod expiry;
 pub mod facts;
 pub mod failover;
 pub mod firing;

@@ -1,5 +1,5 @@
 //! The form in which version 9 stores an operator's intent. It is used until an upgrade from that version has been
-//! finished, and `crate::intents::storing` then migrates it.
+//! finished, and `policy/intents/storing.rs` then migrates it.
 
 use std::collections::BTreeMap;
 

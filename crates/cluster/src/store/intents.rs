@@ -1,4 +1,4 @@
-//! The registry's entries for intents, and the catalog's table of them. `crate::intents` says what they mean.
+//! The registry's entries for intents, and the catalog's table of them. `policy/intents/` says what they mean.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;

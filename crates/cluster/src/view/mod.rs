@@ -364,7 +364,7 @@ impl Cluster<'_> {
     }
 
     /// Whether the owner has a flaw that keeps it from serving. This decides how a disk is served, and never
-    /// whether a copy may go, which takes `disks::soundness`.
+    /// whether a copy may go, which takes [`crate::soundness`].
     pub fn is_owner_lost(&self, record: &DiskRecord) -> bool {
         soundness::flaws(self, record, &record.owner).any(|flaw| match flaw {
             Flaw::Lost | Flaw::Down | Flaw::Unfinished => true,

@@ -4,10 +4,10 @@ use axum::Json;
 use axum::extract::State;
 use tidewater_api::nova::{CinderReport, NovaOrders, NovaReport};
 use tidewater_policy::nova;
+use tidewater_policy::reconciler::wakeups;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::reconciler::wakeups;
 
 pub(super) fn routes() -> Routes {
     Routes::new()

@@ -12,6 +12,7 @@ use tidewater_cluster::store::{Versioned, VmEntry};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskName, HostName, RunId, RunName};
 use tidewater_policy::facts::guests;
+use tidewater_policy::reconciler::wakeups;
 use tidewater_policy::vms;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa_axum::routes;
@@ -20,7 +21,6 @@ use super::agents::{OrdersQuery, POLL_SECONDS};
 use super::disks::attachments::ready_attachment;
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
-use crate::reconciler::wakeups;
 
 /// The most disks that a domain may have. All of them are attached in one transaction of the registry.
 const DISKS_MAX: usize = 100;

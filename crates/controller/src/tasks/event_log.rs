@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tidewater_cluster::store::{EventsEntry, OrderEntry, RegistryUpdate, log_entry_id};
 use tidewater_cluster::{ApiResult, Cluster};
+use tidewater_policy::expiry::deletions;
 use tokio::time::sleep;
 
-use super::gc::deletions;
 use crate::controller::Controller;
 
 /// At most one batch is stored in this time, whatever happens in the cluster. A leader that dies takes the

@@ -9,11 +9,11 @@ use tidewater_cluster::State;
 use tidewater_cluster::store::HostEntry;
 use tidewater_ownership::HostName;
 use tidewater_policy::facts::proofs;
+use tidewater_policy::reconciler::wakeups;
 use tidewater_policy::{capacity, reminders, roll_call};
 
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
-use crate::reconciler::wakeups;
 use crate::state_lock::lengthy;
 
 /// In a larger fleet, hosts with idle standbys report once a second and not twice. That halves the

@@ -9,12 +9,12 @@ use std::time::Duration;
 use tidewater_cluster::ApiError;
 use tidewater_cluster::store::{Catalog, CatalogChange, Entry, Generation, Incompatible};
 use tidewater_policy::monitoring::events;
+use tidewater_policy::reconciler::wakeups;
 use tidewater_registry::{Change, Changes, Revision, Watch};
 use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
 use crate::exposure;
-use crate::reconciler::wakeups;
 use crate::state_lock::lengthy;
 use crate::store::RETRY_DELAY;
 

@@ -11,7 +11,7 @@
 //! | `move abort` | Stay, whatever that intent wants. The ending of the move stores this. |
 //! | mending | Have a standby that is in service. This always holds, and so is not stored. |
 //!
-//! `demand` says what one intent still wants of one group, and [`goal`] weighs all of them by their `claims`.
+//! `demand` says what one intent still wants of one group, and [`goal()`] weighs all of them by their `claims`.
 //! `progress` sums one intent's demands up, for operators. `storing` adds, changes and withdraws
 //! intents. `stalls` alerts on those that stand still. The [reconciler](crate::reconciler) gives the steps.
 

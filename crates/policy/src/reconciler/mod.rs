@@ -1,7 +1,8 @@
 //! Compares where each group's copies are with where its [goal](crate::intents::goal) says that they should be.
 //!
-//! `step` gives the next change for one [`Subject`], or the reason to wait. A new copy needs a host and a link, for which
-//! groups compete. So `round` gives all goals that are not fulfilled to the [planner](tidewater_planner) together, and
+//! `wakeups` says which [`Subject`]s a report or a change affects, and `step` gives the next change for one of them, or the
+//! reason to wait. A new copy needs a host and a link, for which groups compete.
+//! So `round` gives all goals that are not fulfilled to the [planner](tidewater_planner) together, and
 //! `forecast` tells from such a round whether an intent can be carried out at all.
 //!
 //! Nothing depends on the request that stated an intent, so a controller that dies leaves nothing half done.
@@ -11,6 +12,7 @@ mod elsewhere;
 mod forecast;
 mod round;
 pub mod step;
+pub mod wakeups;
 
 use tidewater_cluster::store::Group;
 use tidewater_ownership::HostName;

@@ -3,9 +3,7 @@
 //! [`DiskRecord::settle`] makes every decision, and its module explains the rules. This module only
 //! connects it to the cluster. No host is asked anything: its ordinary report is its answer, if that
 //! report was made after the roll call began. `updates` turns the result into a registry update, and
-//! `tasks::roll_calls` commits that.
-//!
-//! Nothing in this module does I/O.
+//! `disks/settling.rs` says which roll calls are due.
 
 mod arrivals;
 mod names;

@@ -7,12 +7,13 @@ use tidewater_api::nova::NovaReport;
 use tidewater_cluster::Cluster;
 use tidewater_cluster::store::{Catalog, CatalogChange, Group};
 use tidewater_ownership::{DiskRecord, HostName};
-use tidewater_policy::intents;
-use tidewater_policy::reconciler::Subject;
-use tidewater_policy::reconciler::step::groups_on;
+
+use super::Subject;
+use super::step::groups_on;
+use crate::intents;
 
 /// The subjects that `change` affects. The catalog already contains it.
-pub(crate) fn of_change(cluster: &Cluster, change: &CatalogChange) -> Vec<Subject> {
+pub fn of_change(cluster: &Cluster, change: &CatalogChange) -> Vec<Subject> {
     let catalog = cluster.catalog;
     let mut subjects = Vec::new();
     match change {
@@ -45,7 +46,7 @@ pub(crate) fn of_change(cluster: &Cluster, change: &CatalogChange) -> Vec<Subjec
 }
 
 /// The subjects about which `report` has news. The fleet does not contain it yet.
-pub(crate) fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> Vec<Subject> {
+pub fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> Vec<Subject> {
     let catalog = cluster.catalog;
     let previous = cluster.host_status(host).filter(|previous| {
         let has_as_many =
@@ -90,14 +91,14 @@ pub(crate) fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> 
 }
 
 /// The subjects that news from the libvirt service on `host` affects.
-pub(crate) fn of_libvirt_report(cluster: &Cluster, host: &HostName) -> Vec<Subject> {
+pub fn of_libvirt_report(cluster: &Cluster, host: &HostName) -> Vec<Subject> {
     let machines = cluster.catalog.machines.concerning(host);
     let groups = machines.map(|(vm, _)| Subject::Group(Group::Vm(vm.clone())));
     groups.chain([Subject::Host(host.clone())]).collect()
 }
 
 /// The subjects that a report of the bridge to Nova affects.
-pub(crate) fn of_nova_report(cluster: &Cluster, report: &NovaReport) -> Vec<Subject> {
+pub fn of_nova_report(cluster: &Cluster, report: &NovaReport) -> Vec<Subject> {
     let listed = report
         .hosts
         .values()
@@ -116,7 +117,7 @@ pub(crate) fn of_nova_report(cluster: &Cluster, report: &NovaReport) -> Vec<Subj
 }
 
 /// The subjects that are affected when a drive or a path of `host` has been found slow, or well again.
-pub(crate) fn of_verdict(catalog: &Catalog, host: &HostName) -> Vec<Subject> {
+pub fn of_verdict(catalog: &Catalog, host: &HostName) -> Vec<Subject> {
     let groups = catalog.on_host(host).map(|record| Group::of(record));
     groups.map(Subject::Group).collect()
 }
