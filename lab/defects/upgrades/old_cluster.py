@@ -22,10 +22,10 @@ from cluster import MIB, ROOT, await_, nbd, sh, spawn, tw
 
 SAMPLES = Path(__file__).resolve().parents[2] / "formats/samples"
 SITE, DEVICE = "/mnt", f"{ROOT}/device"
-HOSTS = {"ash": "north", "birch": "north", "cedar": "south", "dogwood": "south"}
+HOSTS = {"ash": "north", "birch": "north", "cedar": "south", "dogwood": "south", "elm": "south"}
 STORES = {"embedded": f"{SITE}/store", "etcd": "etcd://127.0.0.1:2379"}
 SECTOR, SECTORS = 512, 2048
-DISKS = ["plain", "sync", "async", "moved", "copying", "held", "attached", "imported"]
+DISKS = ["plain", "sync", "async", "moved", "copying", "held", "attached", "imported", "evacuated"]
 STANDBYS = {"sync": "--sync", "async": "", "imported": "", "backed-up": ""}
 # This block of `backed-up` is written after its first backup.
 CHANGED_AT = 16 * MIB
@@ -121,9 +121,11 @@ def fill_and_kill(commit: str, registry: str) -> None:
     guests = {disk: Guest(disk) for disk in DISKS}
     sh(f"truncate -s {SECTORS * SECTOR} {SITE}/imported.raw")
     for disk, guest in guests.items():
-        tw(f"disk import {disk} --path {SITE}/imported.raw --host ash" if disk == "imported" else f"disk create {disk} --size 1M --host ash")
-        guest.write(link := connect(uri("ash", disk)), True)
+        host = "elm" if disk == "evacuated" else "ash"
+        tw(f"disk import {disk} --path {SITE}/imported.raw --host ash" if disk == "imported" else f"disk create {disk} --size 1M --host {host}")
+        guest.write(link := connect(uri(host, disk)), True)
         link.shutdown()
+    evacuation = tw("evacuate --host elm --wait")["id"]
 
     tw("disk create backed-up --size 64M --host birch")
     backed_up = connect(uri("birch", "backed-up"))
@@ -164,7 +166,7 @@ def fill_and_kill(commit: str, registry: str) -> None:
     rig.stop_all()
     for thread in threads:
         thread.join()
-    facts = {"guests": [vars(guest) for guest in guests.values()], "holder": holder, "fenced": fenced}
+    facts = {"guests": [vars(guest) for guest in guests.values()], "holder": holder, "fenced": fenced, "evacuation": evacuation}
     Path(SITE, "facts.json").write_text(json.dumps(facts))
 
 

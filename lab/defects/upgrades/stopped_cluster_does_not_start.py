@@ -109,6 +109,8 @@ expect(len(moves) == (0 if SOURCE == "backup" else 2), f"the moves are {tw('move
 for move in moves:
     old_cluster.await_ready(move)
     tw(f"move complete {move} --wait")
+tw(f"evacuation return {facts['evacuation']} --wait")
+expect(rig.show("evacuated")["owner"] == "elm", "the evacuated disk has not returned")
 expect_unchanged()
 expect_whole()
 

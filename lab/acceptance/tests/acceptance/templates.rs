@@ -279,6 +279,7 @@ fn a_copy_takes_nothing_from_an_imported_file_that_was_reused_after_a_failover()
         }
         fs::write(&file, backup.to_string())?;
         cluster.replace_registry(Some(&file))?;
+        cluster.wait_until_up()?;
         upgrade_all_but_ash(cluster)?;
         cluster.operate("standby add base --to cedar --sync")?;
         (cluster.cli()).wait_for_standby("base", StandbyState::Current)?;
