@@ -155,19 +155,6 @@ impl Attachment {
     }
 }
 
-/// What an owner of version 9 asks the registry to record about a successor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum NewcomerStep {
-    /// The holder is about to write after the successor has read. This ends the successor.
-    MarkSecondBoot,
-    /// Such a successor has tried to write, which ends it too.
-    Fence,
-    /// The successor wants to read. It must wait for a handover.
-    MarkReading,
-    /// The successor wants to write. It must wait for a handover.
-    TakeOver,
-}
-
 /// What a request to attach a disk does about the attachments that the disk has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -487,17 +474,5 @@ impl Attachments {
         {
             self.live.retain(|it| it.number == self.issued);
         }
-    }
-
-    /// Answers an owner of version 9, which may end a successor but not promote one.
-    pub(crate) fn advance(
-        &mut self,
-        number: AttachmentNumber,
-        step: NewcomerStep,
-    ) -> Result<(), Refusal> {
-        let is_ending = matches!(step, NewcomerStep::MarkSecondBoot | NewcomerStep::Fence);
-        require(is_ending, Refusal::Migrating)?;
-        (self.live).retain(|it| it.is_holder() || it.number != number);
-        Ok(())
     }
 }

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::attachments::{AttachMode, AttachmentNumber, NewcomerStep};
+use crate::attachments::{AttachMode, AttachmentNumber};
 use crate::backups::BackupChange;
 use crate::ids::{CopyId, DiskId, Epoch, HostName, MoveId, Position};
 use crate::io_limits::IoLimits;
@@ -77,15 +77,6 @@ pub enum Change {
     Release {
         /// The deleted copy.
         copy: CopyId,
-    },
-    /// An owner of version 9 asks for a step of a migrating guest.
-    Newcomer {
-        /// The owner's copy.
-        copy: CopyId,
-        /// The migrating guest's attachment.
-        attachment: AttachmentNumber,
-        /// What is recorded about it.
-        step: NewcomerStep,
     },
 
     // The changes that a controller decides on.
@@ -326,7 +317,6 @@ impl Change {
             | Self::Failover { copy, .. }
             | Self::PromoteRebuilt { copy, .. }
             | Self::MarkInSync { copy, .. }
-            | Self::Newcomer { copy, .. }
             | Self::ImportThick { copy }
             | Self::Release { copy } => Some(*copy),
             _ => None,

@@ -51,9 +51,7 @@ mod serial;
 mod tail;
 mod write_session;
 
-pub use attachments::{
-    ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments, Entry, NewcomerStep,
-};
+pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments, Entry};
 pub use backups::{BACKUPS_MAX, Backup, BackupChange, BackupState, VmBackup};
 pub use change::Change;
 pub use common_point::{Cut, PINS_MAX, PinTable, UNIT_DISKS_MAX};

@@ -2,8 +2,8 @@
 
 use tidewater_ownership::{
     ATTACHED_MAX, Access, Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId,
-    CopyLocation, DiskId, DiskRecord, Entry, Epoch, GuestFence, Guests, HostName, NewcomerStep,
-    Origin, Process, Refusal, Requester, RunId, RunName,
+    CopyLocation, DiskId, DiskRecord, Entry, Epoch, GuestFence, Guests, HostName, Origin, Process,
+    Refusal, Requester, RunId, RunName,
 };
 
 const OWNER: CopyId = CopyId(1);
@@ -488,22 +488,6 @@ fn the_newcomers_of_version_9_wait_for_a_handover_that_version_9_can_read() {
         let holder = serde_json::json!([{ "number": 2, "host": "birch", "stage": "Writer" }]);
         assert_eq!(stored["live"], holder);
     }
-}
-
-#[test]
-fn an_owner_of_version_9_may_end_a_newcomer_but_not_promote_it() {
-    let ask = |number, step| {
-        let (copy, attachment) = (OWNER, AttachmentNumber(number));
-        let change = Change::Newcomer {
-            copy,
-            attachment,
-            step,
-        };
-        apply(of_version_9(&["Writer", "Reading"]), &[change]).map(|it| numbers(&it.attachments))
-    };
-    assert_eq!(ask(2, NewcomerStep::MarkSecondBoot), Ok(vec![1]));
-    assert_eq!(ask(1, NewcomerStep::Fence), Ok(vec![1, 2]));
-    assert_eq!(ask(2, NewcomerStep::TakeOver), Err(Refusal::Migrating));
 }
 
 #[test]

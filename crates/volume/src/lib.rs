@@ -54,7 +54,7 @@ pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, EarlyWrites, FrozenView, READERS_BYTES_MAX, ReaderBudget, Replica, StandbyChanges,
+    CommonPoint, FrozenView, READERS_BYTES_MAX, ReaderBudget, Replica, StandbyChanges,
     StandbyGroup, Tail, is_unreadable, pin_files,
 };
 pub use salvage::{LentSalvage, Salvage};

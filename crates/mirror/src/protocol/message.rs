@@ -12,7 +12,7 @@ use tidewater_ownership::{
     CopyId, Cut, CutId, DiskRecord, Epoch, MoveId, MoveStats, Position, Sequence,
 };
 use tidewater_volume::{
-    ByteRange, Checkpoint, EarlyWrites, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
+    ByteRange, Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
 };
 
 use crate::protocol::error::ProtocolError;
@@ -87,17 +87,10 @@ pub enum Message {
     /// Tells a receiver with no recovery point how far the disk has got, before it gets the data.
     /// The receiver can then tell if its owner is rolled back to before a write that it holds.
     Reached(Position),
-    /// In version 9 this stood for blocks on a lane. A stream of that version now has no lanes.
+    /// In version 9 this stood for blocks on a lane.
     RetiredBlocksOnLane,
-    /// What an owner of version 9 sends in place of [`Message::Tail`].
-    EarlyPoint {
-        /// The position that the sender has logged, and the time of the instant.
-        point: RecoveryPoint,
-        /// Whether the standby must sync the recovery point before it acknowledges this frame.
-        durably: bool,
-        /// The writes beyond that position.
-        early: EarlyWrites,
-    },
+    /// In version 9 this stood for [`Message::Tail`].
+    RetiredEarlyPoint,
     /// Compares blocks as [`Message::Blocks`] does, for a repair. The sender will replace those that
     /// differ, so the receiver first makes a durable copy of them.
     Repair {
@@ -145,7 +138,7 @@ impl Message {
             | Self::Cutover(_)
             | Self::Reached(_)
             | Self::RetiredBlocksOnLane
-            | Self::EarlyPoint { .. }
+            | Self::RetiredEarlyPoint
             | Self::Cut(_)
             | Self::Tail { .. }
             | Self::Sync
@@ -155,10 +148,7 @@ impl Message {
 
     /// Whether this marks a recovery point.
     pub fn is_point(&self) -> bool {
-        matches!(
-            self,
-            Self::Point { .. } | Self::EarlyPoint { .. } | Self::Tail { .. }
-        )
+        matches!(self, Self::Point { .. } | Self::Tail { .. })
     }
 }
 

@@ -291,9 +291,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             // A guest may be waiting for a recovery point, so it is sealed on this thread. The one
             // that ends a catch-up can take long, and is not.
             let is_quick = match message {
-                Message::Point { .. } | Message::Tail { .. } | Message::EarlyPoint { .. } => {
-                    !inbound.is_catching_up()
-                }
+                Message::Point { .. } | Message::Tail { .. } => !inbound.is_catching_up(),
                 Message::Sync | Message::Ping | Message::Checkpoint(_) | Message::Cut(_) => true,
                 // The sync at the cutover may be slow, and the sender must not take that for
                 // silence.
@@ -301,6 +299,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 | Message::Blocks(_)
                 | Message::OnLane(_)
                 | Message::RetiredBlocksOnLane
+                | Message::RetiredEarlyPoint
                 | Message::CatchUp
                 | Message::Repair { .. }
                 | Message::Reached(_)

@@ -337,16 +337,14 @@ impl Inbound {
         match message {
             Message::Start { .. } => return Err(ProtocolError::StartedTwice.into()),
             Message::Blocks(_) => unreachable!("applied above"),
-            Message::OnLane(_) | Message::RetiredBlocksOnLane => {
+            Message::OnLane(_) | Message::RetiredBlocksOnLane | Message::RetiredEarlyPoint => {
                 return Err(ProtocolError::MissingFromLane.into());
             }
             Message::CatchUp => {
                 self.is_catching_up = true;
                 replica.begin_catch_up()?;
             }
-            Message::Tail { .. } | Message::EarlyPoint { .. } | Message::Sync
-                if !self.follows_point() =>
-            {
+            Message::Tail { .. } | Message::Sync if !self.follows_point() => {
                 return Err(ProtocolError::TailTooSoon.into());
             }
             Message::Tail {
@@ -356,10 +354,6 @@ impl Inbound {
             } => {
                 self.has_tail = true;
                 replica.seal_with_tail(point, through, durably)?;
-            }
-            // Such an owner takes no tail over, so each position must be stored.
-            Message::EarlyPoint { point, early, .. } => {
-                replica.seal_with_tail(point, early.through, true)?
             }
             Message::Sync => replica.sync_sealed_writes(|| ())?,
             Message::Point { point, durably } => {

@@ -202,14 +202,6 @@ impl DiskRecord {
             Change::Detach(host) => self.detach(host),
             Change::SetAbandoned(hosts) => self.abandoned.clone_from(hosts),
             Change::Fence(host) => self.attachments.detach(host),
-            Change::Newcomer {
-                copy,
-                attachment,
-                step,
-            } => {
-                require(self.owner.copy == *copy, Refusal::Copy(*copy))?;
-                self.attachments.advance(*attachment, *step)?;
-            }
             Change::Delete => ended = self.delete(now),
         }
         Ok(ended)

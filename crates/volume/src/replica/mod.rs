@@ -33,5 +33,5 @@ pub use group::{CommonPoint, StandbyGroup};
 pub use pins::pin_files;
 pub(crate) use pins::remove_pins;
 pub use reader_budget::{READERS_BYTES_MAX, ReaderBudget};
-pub use standby::{EarlyWrites, Replica, is_unreadable};
+pub use standby::{Replica, is_unreadable};
 pub use tail::Tail;

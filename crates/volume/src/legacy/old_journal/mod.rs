@@ -6,7 +6,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use self::segment::EarlyWrites;
 use self::segment::JournalFile;
 use super::{Folder, Replica, StagingArea, expect_room};
 use crate::error::Corruption;

@@ -14,9 +14,9 @@ use crate::storage::{File, Reader, sync_and_evict};
 use crate::units::{ByteRange, Runs};
 use crate::write_op::WriteOp;
 
-/// What version 9 says about the writes beyond a recovery point's position, in a journal or on a stream.
+/// What version 9 says about the writes beyond a recovery point's position.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EarlyWrites {
+pub(super) struct EarlyWrites {
     /// The newest batch of which the point may hold writes.
     pub through: Sequence,
     /// The blocks of such writes since the point before.

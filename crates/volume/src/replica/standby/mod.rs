@@ -14,7 +14,6 @@ mod replaced;
 mod room;
 mod unproven;
 
-pub use old_journal::EarlyWrites;
 pub use replaced::is_unreadable;
 
 use std::io;
