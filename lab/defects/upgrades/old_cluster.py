@@ -102,7 +102,12 @@ def start_agents() -> bool:
     for number, (host, rack) in enumerate(HOSTS.items()):
         ports = f"--listen 127.0.0.1:{7500 + number} --nbd 127.0.0.1:{7600 + number}"
         spawn(f"{rig.BIN} agent --name {host} --rack {rack} --data {SITE}/{host} {ports} --reserve 8M --compression off --allow-import {SITE}")
-    return rig.until(lambda: sum(it["up"] for it in json.loads(rig.run("host list --json").stdout or "[]")) == len(HOSTS), 60)
+    return rig.until(are_all_up, 60)
+
+
+def are_all_up() -> bool:
+    listed = rig.run("host list --json")
+    return not listed.returncode and sum(it["up"] for it in json.loads(listed.stdout)) == len(HOSTS)
 
 
 def await_standby(disk: str) -> None:
