@@ -23,8 +23,8 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::config::Config;
+use crate::context::Remembered;
 use crate::context::{Backoff, Context};
-use crate::control::remembered::Remembered;
 use crate::control::revocations::Revocations;
 use crate::control::{orders, report};
 use crate::drives::drive::{HOST_FILE, copies_root, has_older_format, read_label, sync_parents};

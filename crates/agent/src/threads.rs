@@ -5,11 +5,8 @@
 //! hangs blocks no thread of the disks that do not depend on it.
 
 use tidewater_nbd::HELPERS_MAX;
-use tidewater_ownership::DiskRecord;
 use tidewater_transport::ThreadPool;
 use tidewater_volume::storage::DEPENDENT_JOBS_MAX;
-
-use crate::host::Host;
 
 // Every pool that runs guests' requests has the same number of helpers.
 const _: () = assert!(HELPERS_MAX > DEPENDENT_JOBS_MAX);
@@ -36,18 +33,3 @@ pub(crate) static FILL: ThreadPool = ThreadPool::new("fill", 4, 12);
 pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 16, 1);
 /// Receives and writes for the lanes of fast streams.
 pub(crate) static RECEIVE_LANE: ThreadPool = ThreadPool::new("receive-lane", 16, 1);
-
-/// Returns the group of threads for a guest that follows the disk of `record`. A guest that has migrated
-/// ahead of its disk gets that of the move's destination, if that copy exists already.
-pub(crate) fn group_of_guest(host: &Host, record: &DiskRecord) -> u64 {
-    let context = &host.context;
-    let destination = record.moving.as_ref().map(|job| &job.to);
-    let mut copies = [&record.owner].into_iter().chain(destination);
-    let copy = copies.find(|copy| copy.host == *context.name());
-    let id = copy.unwrap_or(&record.owner).copy;
-    if let Some(copy) = host.disk(record.id).and_then(|disk| disk.copy(id)) {
-        return copy.thread_group;
-    }
-    let drive = context.drives.locate(id);
-    drive.ok().flatten().map_or(NO_DRIVE, |drive| drive.device)
-}

@@ -11,6 +11,8 @@ mod handoff_turns;
 mod links;
 mod record_cache;
 mod registry;
+mod remembered;
+pub(crate) mod sessions;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -28,6 +30,8 @@ use links::Links;
 use parking_lot::Mutex;
 pub(crate) use record_cache::{CachedRecord, RecordCache};
 pub(crate) use registry::CasOutcome;
+pub(crate) use remembered::Remembered;
+use sessions::Sessions;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
 use tidewater_mirror::{Arrivals, Compression, CpuShare, Downlink, MoveQueue, PriorityTokenBucket};
@@ -45,7 +49,6 @@ use crate::config::{CompressionMode, Config};
 use crate::drives::Drives;
 use crate::drives::index::Index;
 use crate::health::Monitor;
-use crate::peer::sessions::Sessions;
 
 /// The agent's configuration and its host-wide resources. There is one, and any thread may use it.
 #[derive(Debug)]

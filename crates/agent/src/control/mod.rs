@@ -11,7 +11,6 @@ mod looks;
 pub(crate) mod orders;
 mod positions;
 mod processors;
-pub(crate) mod remembered;
 pub(crate) mod report;
 pub(crate) mod revocations;
 mod taps;

@@ -11,8 +11,8 @@ use std::time::Duration;
 use tidewater_api::agent::{Deletion, Orders};
 
 use super::host_task;
+use crate::context::Remembered;
 use crate::context::{Backoff, CachedRecord};
-use crate::control::remembered::Remembered;
 use crate::control::revocations::Revocations;
 use crate::host::Host;
 

@@ -18,10 +18,10 @@ use tidewater_version::Version;
 use tokio::time::{sleep, sleep_until};
 
 use super::{addresses, looks, taps};
+use crate::context::Remembered;
 use crate::control::activity::ActivityMeter;
 use crate::control::lag_bounds::LagBounds;
 use crate::control::positions::Positions;
-use crate::control::remembered::Remembered;
 use crate::copy::Meters;
 use crate::export::longest_socket_name;
 use crate::host::Host;

@@ -23,8 +23,8 @@ use tokio::sync::Semaphore;
 
 use super::pressure::Pressure;
 use super::space::{Space, file_bytes_max};
+use super::taken;
 use crate::health::DriveMeter;
-use crate::host::import::taken;
 
 /// Names the host that a `--data` directory belongs to.
 pub(crate) const HOST_FILE: &str = "host";

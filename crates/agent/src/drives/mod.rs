@@ -23,6 +23,7 @@ pub mod mount_table;
 mod pressure;
 pub mod replay;
 pub(crate) mod space;
+pub(crate) mod taken;
 mod trial;
 
 use std::collections::{BTreeMap, HashMap};

@@ -90,7 +90,7 @@ pub(super) async fn serve(
     };
     let (disk, record) = (Arc::clone(disk), disk.record());
     let counted = disk.count_hypervisor();
-    let group = threads::group_of_guest(&disk.host, &record);
+    let group = disk.host.group_of_guest(&record);
     let span = tracing::info_span!("vhost", disk = %record.name);
     let serving = async move || {
         let _counted = counted;
@@ -340,7 +340,7 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn run_on_another_thread(&self, work: BoxFuture<'static, ()>) {
-        let group = threads::group_of_guest(&self.disk.host, &self.disk.record());
+        let group = self.disk.host.group_of_guest(&self.disk.record());
         drop(threads::VHOST_HELPER.run(group, || work));
     }
 

@@ -30,7 +30,6 @@ use crate::host::cuts::await_standby_group;
 use crate::host::disk::Disk;
 use crate::host::{GuestConnection, Host};
 use crate::peer::access::{admit, check_disk, check_name, no_part};
-use crate::threads;
 
 /// How long a guest waits for an agent that is starting, or a copy that is being made. It is a
 /// judgement.
@@ -140,7 +139,7 @@ impl tidewater_nbd::Exports for Exports {
         } else if follows {
             let (proxy, entered) = self.follow(&name, write_session, attachment, peer).await?;
             presence = entered;
-            let group = threads::group_of_guest(&self.0, &proxy.record());
+            let group = self.0.group_of_guest(&proxy.record());
             (Kind::Follow(Follower::new(proxy)), group)
         } else {
             let starting = || {

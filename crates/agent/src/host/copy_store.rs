@@ -16,9 +16,10 @@ use tidewater_volume::{
 
 use crate::context::Context;
 use crate::drives::drive::{FILLING_FILE, copies_root, sync_directory};
+use crate::drives::taken;
 use crate::drives::{Drive, DriveError};
 use crate::host::fill::FillError;
-use crate::host::import::{ImportError, ImportPolicy, RawFile, taken};
+use crate::host::import::{ImportError, ImportPolicy, RawFile, taking};
 
 /// How much is read at a time when a disk is recovered from another copy. It was not tuned.
 const RECOVERY_PIECE_BYTES: u64 = 1 << 20;
@@ -236,7 +237,7 @@ impl CopyStore {
         let copy = record.owner.copy;
         let directory = self.clear(copy)?;
         self.or_give_back(copy, || {
-            let taken = taken::take_as_image(file, &directory.0, copy);
+            let taken = taking::take_as_image(file, &directory.0, copy);
             if !taken.map_err(|cause| self.import_error(&file.path, cause))? {
                 return Ok(None);
             }
@@ -260,7 +261,7 @@ impl CopyStore {
     ) -> Result<Volume, StoreError> {
         let copy = record.owner.copy;
         self.or_give_back(copy, || {
-            let taken = taken::set_aside(file, &self.path(copy), copy);
+            let taken = taking::set_aside(file, &self.path(copy), copy);
             taken.map_err(|cause| self.import_error(&file.path, cause))?;
             self.create_filled(record, filled)
         })

@@ -31,8 +31,8 @@ use tidewater_volume::Identity;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
+use crate::context::Remembered;
 use crate::context::{Context, KnownDisks, RecordCache};
-use crate::control::remembered::Remembered;
 use crate::copy::LocalCopy;
 use crate::export::remote_clients::Ends;
 use crate::export::{Connections, GuestList, OldList, Runs, find_sockets};
@@ -98,6 +98,24 @@ impl Host {
             forwarded_bytes: 0.into(),
             host_tasks: Mutex::default(),
         })
+    }
+
+    /// Returns the group of threads for a guest that follows the disk of `record`. A guest that has migrated
+    /// ahead of its disk gets that of the move's destination, if that copy exists already.
+    pub(crate) fn group_of_guest(&self, record: &tidewater_ownership::DiskRecord) -> u64 {
+        let context = &self.context;
+        let destination = record.moving.as_ref().map(|job| &job.to);
+        let mut copies = [&record.owner].into_iter().chain(destination);
+        let copy = copies.find(|copy| copy.host == *context.name());
+        let id = copy.unwrap_or(&record.owner).copy;
+        if let Some(copy) = self.disk(record.id).and_then(|disk| disk.copy(id)) {
+            return copy.thread_group;
+        }
+        let drive = context.drives.locate(id);
+        drive
+            .ok()
+            .flatten()
+            .map_or(crate::threads::NO_DRIVE, |drive| drive.device)
     }
 
     /// Returns the disk. If it is new here, this starts its task.

@@ -16,13 +16,14 @@ use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
     Attachments, BackupId, ClientAddress, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch,
-    Gaps, HostName, PlainClient, Position, Requester, Rivalry, Stamp, Stamps,
+    Gaps, HostName, PlainClient, Position, Rivalry, Stamp, Stamps,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
 use tidewater_volume::RecoveryPoint;
 
 use crate::context::Context;
+pub use crate::context::sessions::Session;
 
 /// The time allowed from dialling to the response. The accepting agent's own waits are shorter.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
@@ -231,30 +232,6 @@ pub struct OwnerHistory {
     pub sent: Position,
     /// The gaps in the owner's record. A replica whose position is in one refuses the stream.
     pub gaps: Gaps,
-}
-
-/// Describes a connection over which a host forwards a guest's requests to the owner.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Session {
-    /// The forwarding host.
-    pub through: HostName,
-    /// Identifies the run of that host's agent. A guest can outlive one run, and sends its requests
-    /// again through the next.
-    pub incarnation: u64,
-    /// Rises whenever that agent has given up on a session for the same disk and requester.
-    pub number: u64,
-    /// The attachment that the guest connected through, if any. It must be one to `through`.
-    pub requester: Requester,
-}
-
-impl Session {
-    /// Whether this session revokes `other`, which the same host opened to the same copy. Runs of
-    /// an agent have no order, so a dead run's late hello makes the live run connect again.
-    pub(crate) fn revokes(&self, other: &Self) -> bool {
-        self.incarnation != other.incarnation
-            || (self.requester.attachment() == other.requester.attachment()
-                && self.number > other.number)
-    }
 }
 
 /// The accepting agent's response to a [`PeerHello`].

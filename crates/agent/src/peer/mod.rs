@@ -10,7 +10,7 @@ pub(crate) mod forwarding;
 pub mod handshake;
 pub(crate) mod newcomers;
 pub(crate) mod reach;
-pub(crate) mod sessions;
+mod sessions;
 pub(crate) mod socket_route;
 
 use std::io;
@@ -69,12 +69,7 @@ async fn serve_grant(mut connection: Connection, grant: Grant, host: &Host) -> i
             session,
             guest,
             relay,
-        } => {
-            host.context
-                .sessions
-                .forward(&host.connections, connection, copy, session, guest, relay)
-                .await
-        }
+        } => sessions::forward(&host.connections, connection, copy, session, guest, relay).await,
         Grant::Backup {
             copy,
             backup,

@@ -11,7 +11,7 @@ use tidewater_ownership::{AttachmentNumber, DiskId, DiskName, Process, RunId};
 use super::Turned;
 use super::processes::is_older_than_agent;
 use crate::config::Config;
-use crate::control::remembered::Remembered;
+use crate::context::Remembered;
 use crate::host::Host;
 
 /// The attachments of those guests, as the file `guests.json` has them.

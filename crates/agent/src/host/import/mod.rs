@@ -1,7 +1,7 @@
 //! Decides whether a file may be copied or taken for a new disk. Everything here blocks.
 
 mod format;
-pub(crate) mod taken;
+pub(crate) mod taking;
 
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};

@@ -11,7 +11,7 @@ use tidewater_volume::storage::sync_plain;
 use tidewater_volume::unblock;
 use tokio::sync::watch;
 
-use crate::context::Backoff;
+use super::Backoff;
 
 /// A write fails mostly because the file system is full, which takes a while to change.
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);

@@ -7,7 +7,6 @@
 use std::ffi::{OsStr, OsString};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -18,8 +17,6 @@ use tidewater_api::agent::IMAGE_FILE;
 use tidewater_ownership::CopyId;
 use tidewater_volume::crash;
 use tidewater_volume::storage::{Directory, ImportedFile, LocalDirectory, Slot, sync_plain};
-
-use super::{ImportError, RawFile};
 
 const TAKEN_FILE: &str = "taken";
 /// Linux's `NAME_MAX`.
@@ -35,50 +32,28 @@ struct TakenFile {
     is_image: bool,
 }
 
-/// Makes `file` the image in the empty `directory` of `copy`. Returns false if that would need a copy.
-pub(crate) fn take_as_image(
-    file: &RawFile,
+/// Takes the name from the file at `path`. Returns that name's directory, and where the file is from there.
+pub(crate) fn hold(
+    path: &Path,
     directory: &Path,
     copy: CopyId,
-) -> Result<bool, ImportError> {
-    match take(file, directory, copy, true) {
-        Err(ImportError::Io(error)) if error.kind() == io::ErrorKind::CrossesDevices => Ok(false),
-        taken => taken.map(|()| true),
-    }
-}
-
-/// Takes the name from a `file` that has been copied into the `directory` of `copy`. [`keep`] removes the file.
-pub(crate) fn set_aside(file: &RawFile, directory: &Path, copy: CopyId) -> Result<(), ImportError> {
-    take(file, directory, copy, false)
-}
-
-fn take(file: &RawFile, directory: &Path, copy: CopyId, is_image: bool) -> Result<(), ImportError> {
+    is_image: bool,
+) -> io::Result<(OwnedFd, PathBuf)> {
     let taken = TakenFile {
-        path: file.path.clone(),
+        path: path.to_owned(),
         copy,
         is_image,
     };
     let own = LocalDirectory(directory.to_owned());
     Slot::create(&own, Path::new(TAKEN_FILE), &taken)?;
     crash::point("import-before-taking");
-    let (parent, name) = ImportedFile::open_parent(&file.path)?;
+    let (parent, name) = ImportedFile::open_parent(path)?;
     let held = taken.held_at(directory)?;
-    rustix::fs::renameat(&parent, name, &parent, &held).map_err(io::Error::from)?;
+    rustix::fs::renameat(&parent, name, &parent, &held)?;
     own.sync()?;
     sync_parent(&parent)?;
     crash::point("import-after-taking");
-
-    // A descriptor or a link outlives a rename, so only now is it certain that none can be added.
-    let opened = file.file.opened().file().metadata()?;
-    let found = rustix::fs::statat(&parent, &held, AtFlags::SYMLINK_NOFOLLOW);
-    if found.map_err(io::Error::from)?.st_ino != opened.ino() {
-        return Err(ImportError::Changed);
-    }
-    file.expect_one_link()?;
-    if is_image {
-        file.expect_no_reader()?;
-    }
-    file.file.expect_unwritten()
+    Ok((parent, held))
 }
 
 /// Fails if the file that was taken for the copy in `directory` has been given back.
