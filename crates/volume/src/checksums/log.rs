@@ -7,6 +7,7 @@
 //! stay bad even if `sums.log` is itself damaged.
 
 use std::borrow::Borrow;
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_bitmap::RangeSet;
 
-use super::damage::DamagedBlocks;
+use super::damage::{BlockDamage, DamagedBlocks};
 use super::sums::{Sums, SumsChange};
 use super::{DRAFT_FILE, LOG_FILE, RETIRED_FILE, remove_files};
 use crate::error::{Corruption, VolumeError};
@@ -45,7 +46,7 @@ pub(super) struct Settlement {
     /// The blocks that may still change.
     pub open: Runs,
     /// The blocks that are known to be wrong.
-    pub damaged: DamagedBlocks,
+    pub damaged: BTreeMap<u64, BlockDamage>,
 }
 
 /// Names one log, and says how far it has got.
