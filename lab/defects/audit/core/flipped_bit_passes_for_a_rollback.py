@@ -12,7 +12,8 @@ hosts('ash', 'ash'); ash = H['ash']; tw('disk create db --size 8M --host ash'); 
 last = AT + 4096 * IS_CONTROL; put('db', data[last:last + 4096], last)
 time.sleep(32); rot('db', 'ash', AT + 100)
 if 'busy' in sys.argv: guest('db').pwrite(data[:4096], 0)
-ash.power_off(); sh('rm -f /dev/shm/tidewater-written-*'); ash.boot(); time.sleep(4)
+epoch = show('db')['epoch']; ash.power_off(); sh('rm -f /dev/shm/tidewater-written-*'); ash.boot()
+await_('the verdict', lambda: 'copy_quarantined' in alerts() or ((it := show('db'))['serving'] and it['epoch'] > epoch), 60)
 if 'copy_quarantined' not in alerts():
     assert get('db', 4096, AT) is None and get('db', 4096, 0) == data[:4096]
     verdict(False, '', 'only the damaged block fails')

@@ -18,7 +18,7 @@ move = c.tw('move start db --to birch --hold' + ' --limit 200KB' * (not c.IS_CON
 if c.IS_CONTROL:
     c.await_('the copy', lambda: c.tw(f'move show {move}')['state'] == 'ready')
 path = next(it['path'] for it in c.show('db')['copies'] if it['host'] == 'birch')
-c.await_('the first data', lambda: os.path.exists(path) and os.stat(path).st_blocks)
+c.await_('the first data', lambda: os.path.exists(path) and os.stat(path).st_blocks > 8)  # Its seal takes 8.
 with open(path, 'r+b', buffering=0) as file:
     os.pwrite(file.fileno(), b'rot' * 100, 15 * c.MIB)
 done = c.run('disk verify db')
