@@ -6,16 +6,18 @@
 //! running come back with their rings. `journal/threads-for-queues.md` has the reasons.
 
 use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::disk::Disk;
 use crate::requests::Requests;
+use crate::session::UNKICKED_INTERVAL;
 use crate::setup::Setup;
 
 /// The most threads that serve one guest. The constants here are judgements.
@@ -104,7 +106,8 @@ impl<D: Disk> Drop for Loans<D> {
 }
 
 async fn help<D: Disk>(helper: Arc<Mutex<Helper<D>>>) {
-    while poll_fn(|context| helper.lock().poll_slice(context)).await {
+    let mut unkicked = pin!(sleep(UNKICKED_INTERVAL));
+    while poll_fn(|context| helper.lock().poll_slice(context, unkicked.as_mut())).await {
         tokio::task::yield_now().await;
     }
 }
@@ -115,7 +118,11 @@ impl<D: Disk> Helper<D> {
     }
 
     /// Serves the lent rings for a moment. It is ready with false once the connection has ended.
-    fn poll_slice(&mut self, context: &mut Context<'_>) -> Poll<bool> {
+    fn poll_slice(
+        &mut self,
+        context: &mut Context<'_>,
+        mut unkicked: Pin<&mut Sleep>,
+    ) -> Poll<bool> {
         if self.is_over {
             return Poll::Ready(false);
         }
@@ -136,6 +143,12 @@ impl<D: Disk> Helper<D> {
         }
         if let Poll::Ready(Some(ended)) = requests.running.poll_next_unpin(context) {
             requests.complete_finished(setup, ended);
+            return Poll::Ready(true);
+        }
+        if setup.rings.iter().any(|it| it.may_miss_kicks())
+            && unkicked.as_mut().poll(context).is_ready()
+        {
+            unkicked.reset(Instant::now() + UNKICKED_INTERVAL);
             return Poll::Ready(true);
         }
         setup.poll_kicks(context).map(|()| true)

@@ -27,8 +27,8 @@ use crate::message::{next_message, peek_descriptor, until_closed};
 use crate::requests::{Requests, execute, mark_writes_lost};
 use crate::setup::{Setup, watch};
 
-/// How often a ring is looked at if its driver may not kick. No such driver is known, so it is a judgement.
-const UNKICKED_INTERVAL: Duration = Duration::from_millis(20);
+/// How often a ring is looked at if its driver may not kick. It is a judgement.
+pub(crate) const UNKICKED_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Serves one hypervisor until it disconnects, and then waits for its running requests to end. Those that
 /// have not reached the disk are cancelled.

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::disk::{Ram, SLOW_OFFSET, Slow};
-use crate::driver::{Driver, FAILED, OK, Ticket};
+use crate::driver::{Driver, FAILED, OK, RING_SIZE, Ticket};
 
 /// Keeps both rings busy until the second has been lent. Two of its writes are held, one from before that and one from after.
 fn with_writes_held_by_a_helper() -> (Ram, Driver, [Ticket; 2]) {
@@ -82,4 +82,31 @@ fn a_loss_that_a_helper_meets_fails_every_ring() {
     driver.ring = 0;
     let next = driver.write(0, 2);
     assert_eq!(await_status(&driver, next), FAILED);
+}
+
+/// The driver kicks only while the whole word of flags is zero, as libblkio does, and a full ring has its mark there.
+#[test]
+fn a_helper_finds_a_request_on_a_full_ring_without_a_kick() {
+    let start = Instant::now();
+    // A ring is lent for a second, so a slow machine may need several tries. Its own thread finds the request otherwise.
+    while start.elapsed() < Duration::from_secs(120) {
+        let (disk, mut driver, held) = with_writes_held_by_a_helper();
+        disk.slow.send_replace(Slow::Passes);
+        disk.state.lock().work = Duration::ZERO;
+        assert_eq!(held.map(|it| await_status(&driver, it)), [OK; 2]);
+        for head in 0..RING_SIZE {
+            let ticket = driver.write_indirectly(head, 1);
+            assert_eq!(await_status(&driver, ticket), OK);
+        }
+        // This outlasts the helper's polling. A shorter time could only hide the flaw.
+        thread::sleep(Duration::from_millis(100));
+        assert!(!driver.is_told_to_kick());
+        disk.state.lock().is_slow_write_on_helper = false;
+        let unkicked = driver.write(SLOW_OFFSET, 2);
+        assert_eq!(await_status(&driver, unkicked), OK);
+        if disk.state.lock().is_slow_write_on_helper {
+            return;
+        }
+    }
+    panic!("the request has always waited for the ring to be recalled");
 }
