@@ -1,6 +1,6 @@
 # A VM's move waits for ever for a hypervisor whose tunnel has broken
 
-Date: 2027-01-09. Found by: the last check of the promises. Status: open. It is a regression against 805ffc35.
+Date: 2027-01-09. Found by: the last check of the promises. Status: fixed. It was a regression against 805ffc35.
 
 ## How it showed
 
@@ -19,8 +19,16 @@ The tunnel stays, because without it a guest's memory travels in the clear.
 | Have the destination say that it is still receiving after 15 s, and do without it only then. | The move had not ended after 98 s in one run, nor after 55 s in another. |
 
 Both were taken out again. libvirt holds the domain's lock, so each `virsh dumpxml` of it takes 30 s and fails, and the service asks for that before every task and survey.
-A fix has to destroy such a domain without reading it first. `virsh destroy` works at once.
+
+## Fix
+
+The orders tell the destination that the migration has been in vain, once its source has ended its part and the disks can never be handed over. A task of its own, which reads no XML, then destroys the domain if libvirt still has it as incoming (`libvirt/arrivals.rs`).
+It goes by the domain's UUID and id, and has a controller confirm the orders in between. It undefines nothing, so a destination's own definition stays. The verdict then comes as for any failed migration.
 
 ## Test
 
-`lab/defects/audit/libvirt/move_waits_for_a_hypervisor_whose_tunnel_has_broken.py` is expected to fail.
+`a_hypervisor_whose_tunnel_has_broken_is_ended_and_the_move_goes_on` in `machines/arrivals.rs`, and the story `move_waits_for_a_hypervisor_whose_tunnel_has_broken.py` with a real libvirt.
+
+## Cost
+
+A destination lists its domains twice a second while a migration to it is under way.

@@ -36,7 +36,7 @@ stays paused until that service is back. It used to run, with its writes waiting
 
 The orders, the task `Settle` and a VM's entry have new fields, which are used once the cluster's version is 9.
 
-## What stays open (review 411)
+## What stays a limit (review 411)
 
 A plain `virsh migrate` can still run the VM twice, and no hook can prevent it. Its caller chooses whether the guest arrives paused. The hook can change the domain's XML or refuse the migration, but is not
 shown that option and cannot set it. To refuse every plain migration would drop a documented feature, and holding the guest's disk requests does not stop its processors. Only one of the two guests can write.
@@ -48,5 +48,8 @@ So a hook can neither refuse only the unsafe migration nor hold its guest. Wheth
 That leaves the service. In the attempt, `virsh suspend` was repeated at the destination from before the migration until it succeeded. libvirt holds it behind the migration, and carried it out 18 ms after the guest had resumed.
 That would shorten the second life without preventing it, and would pause every sound migration a second time, so it was not kept. Only one of the two guests can ever use the disks.
 This is no proof that nothing can be done. libvirt's lock manager is asked before either side resumes, and was not tried.
+
+The destination's service now pauses a guest that it has seen running for a second without its disks, and resumes it once they have come (`libvirt/arrivals.rs`). That second spares a sound migration another pause.
+A guest that an operator pauses meanwhile is resumed too. The service first has a controller confirm the orders, since a guest that has been handed its disks must go on without one. So nothing is paused while no controller answers. `a_guest_without_its_disks_is_paused_and_is_resumed_only_if_it_gets_them` checks both ends.
 
 The scenarios aim their faults by stopping the destination's libvirtd. Once memory was tunnelled through that daemon, the ordered migrations no longer reached their last step. They now run with `--unencrypted-migration`, and check what they did before.

@@ -260,6 +260,18 @@ pub struct Orders {
     /// What the cluster's domains need of their destinations. The service says whether this host has each.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub questions: BTreeMap<PrerequisiteId, Prerequisite>,
+    /// The VMs that are migrating to this host with their memory, and have not been handed their disks.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub arriving: BTreeMap<String, Arriving>,
+}
+
+/// What a migration's destination can expect of a VM's disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Arriving {
+    /// They may yet be handed over.
+    Waiting,
+    /// They never will be, and the source has ended its part.
+    InVain,
 }
 
 /// What the service needs in order to keep one VM's definition current.

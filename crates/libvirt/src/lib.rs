@@ -18,6 +18,7 @@
 //! - `service` runs those loops, and talks to the controllers.
 
 mod adoption;
+mod arrivals;
 mod config;
 mod deferred;
 mod definitions;

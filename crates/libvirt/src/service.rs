@@ -81,6 +81,7 @@ pub async fn run(
         () = stamps::keep_current(&service) => {}
         () = crate::early_saves::keep_stamping(&service) => {}
         () = handovers::keep_delivering(&service) => {}
+        () = crate::arrivals::keep_watching(&service) => {}
         () = deferred::keep_starting(&service) => {}
         () = mobility::keep_answering(&service) => {}
         () = shutdown => {}

@@ -345,6 +345,21 @@ fn hides_end(state: &str) -> bool {
     reasons.iter().any(|reason| state.contains(reason))
 }
 
+/// Whether libvirt still waits for the memory of `vm`. It answers no question about the job of such a domain, whereas it
+/// shows that of a guest which is leaving, and none for one that was restored paused.
+pub(crate) async fn is_incoming(virsh: &Virsh, vm: &str) -> Outcome<bool> {
+    if !virsh
+        .on(vm, "domstate", &["--reason"])
+        .await?
+        .contains("paused (migrating)")
+    {
+        return Ok(false);
+    }
+    let job = timeout(WATCH_INTERVAL * ABORTS_MAX, virsh.on(vm, "domjobinfo", &[])).await;
+    let job = job.ok().and_then(Result::ok);
+    Ok(job.is_none_or(|job| field(&job, "Operation") == Some("Incoming migration")))
+}
+
 async fn is_paused_by_migration(virsh: &Virsh, vm: &str) -> bool {
     let state = virsh.on(vm, "domstate", &["--reason"]).await;
     state.is_ok_and(|state| state.contains("(migrating)") || state.contains("(post-copy"))

@@ -13,6 +13,7 @@ use tidewater_api::libvirt::{Task, TaskId, TaskState};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+pub(crate) use self::migration::is_incoming;
 use crate::adoption;
 use crate::service::Service;
 use crate::virsh::{Outcome, Virsh};

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewater_api::libvirt::{
-    AdoptedDisk, Exports, NbdExport, Orders, Resident, Stamp, Task, TaskId,
+    AdoptedDisk, Arriving, Exports, NbdExport, Orders, Resident, Stamp, Task, TaskId,
 };
 use tidewater_cluster::Cluster;
 use tidewater_cluster::store::{Migration, Stage, VmEntry};
 use tidewater_ownership::{AttachmentNumber, DiskName, DiskRecord, HostName, Process, RunName};
 
+use super::succession::{self, Disks};
 use crate::facts::guests;
 use crate::facts::machines::{self, has_lost_restart};
 
@@ -53,6 +54,9 @@ pub fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         {
             orders.running.insert(vm.clone(), migration.is_held);
         }
+        orders
+            .arriving
+            .extend(arriving(cluster, host, vm, entry).map(|it| (vm.clone(), it)));
         if entry.host == *host && !entry.is_in_transit() {
             let resident = Resident {
                 definition: entry.definition.clone(),
@@ -63,7 +67,7 @@ pub fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
     }
     (orders.mark.generation, &orders.tasks, &orders.residents).hash(&mut hasher);
     (&orders.identities, &orders.runs, &orders.latest).hash(&mut hasher);
-    orders.last_written.hash(&mut hasher);
+    (&orders.last_written, &orders.arriving).hash(&mut hasher);
     orders.questions.keys().for_each(|id| id.hash(&mut hasher));
     orders.token = hasher.finish();
     orders
@@ -72,6 +76,18 @@ pub fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
 /// The name of the NBD export of one attachment.
 pub fn export_name(record: &DiskRecord, number: AttachmentNumber) -> String {
     format!("follow/{}@{}/{number}", record.name, record.write_session())
+}
+
+/// How a machine stands that is migrating live to `host`, unless that has its disks.
+fn arriving(cluster: &Cluster, host: &HostName, vm: &str, entry: &VmEntry) -> Option<Arriving> {
+    let migration = (entry.migration.as_ref()).filter(|it| it.to == *host && it.is_live())?;
+    // The records may have been rolled back to before the handover.
+    machines::are_disks_settled(cluster, vm).then_some(())?;
+    match succession::disks(cluster, migration) {
+        Disks::HandedOver => None,
+        Disks::Lost if migration.stage == Stage::Receiving => Some(Arriving::InVain),
+        Disks::Waiting | Disks::Lost => Some(Arriving::Waiting),
+    }
 }
 
 /// What `host` has to do about one machine.

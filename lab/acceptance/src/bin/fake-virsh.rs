@@ -19,6 +19,7 @@
 //!
 //! A test steers the migrations from a host with files in the host's directory. While `stall` exists they do
 //! not end. With `fail` they fail. With `lose-reply` the domain runs on both hosts afterwards, and they fail.
+//! With `break-tunnel` the destination of one that fails goes on waiting for memory.
 //! With `crash` they end the source's guest, and libvirt then restarts before it has removed that domain.
 //! With `no-release` the hook is not told that a hypervisor has ended, and with `no-reason` it is not told why.
 //! With `truncated` saved memory fails to load.
@@ -95,7 +96,12 @@ fn run(args: &[String]) -> Result<()> {
         "dumpxml" => print!("{}", domain.running().or_else(|_| domain.get("stored"))?),
         "metadata" if !domain.has("live") => bail!("domain is not running"),
         "metadata" => domain.put("stamp", &after("--set").context("give --set")?[0])?,
-        "domstate" if domain.has("stopped") => println!("paused (migrating)"),
+        "domstate"
+            if domain.has("stopped") || (domain.has("incoming") && domain.has("stranded")) =>
+        {
+            println!("paused (migrating)")
+        }
+        "suspend" => domain.put("suspended", "")?,
         "resume" => {
             domain.remove("stopped");
             domain.remove("suspended");
@@ -119,6 +125,11 @@ fn run(args: &[String]) -> Result<()> {
         "destroy" if domain.get("saved").is_ok_and(|xml| xml.is_empty()) => {
             domain.put("saved", &domain.running()?)?;
             domain.stop("saved")?;
+        }
+        "destroy" if domain.has("stranded") => {
+            domain.stop("destroyed")?;
+            domain.remove("incoming");
+            domain.remove("stranded");
         }
         "destroy" => domain.stop("destroyed")?,
         "undefine" if domain.has("snapshot") && !has("--snapshots-metadata") => {
@@ -252,7 +263,10 @@ fn migrate_live(
         define()
     };
     let sent = send();
-    if is_received {
+    // The end of a tunnel does not reach the destination's hypervisor.
+    if is_received && domain.host.join("break-tunnel").exists() {
+        copy.put("stranded", "")?;
+    } else if is_received {
         if sent.is_err() && has_started && copy.has("incoming") {
             copy.remove("live");
         }

@@ -522,6 +522,46 @@ fn a_guest_does_not_run_at_its_destination_while_its_source_may_resume() -> Resu
 }
 
 #[test]
+fn a_guest_without_its_disks_is_paused_and_is_resumed_only_if_it_gets_them() -> Result<()> {
+    for (fault, host) in [("lose-reply", "ash"), ("no-release", "birch")] {
+        with_libvirt(|_, libvirt| {
+            libvirt.boot("web", "ash", &["web"], "ash")?;
+            libvirt.kill_service("ash");
+            libvirt.set("ash", fault, true)?;
+            ensure!(libvirt.migrate("web", "ash", "birch").is_ok() == (host == "birch"));
+            wait_until("the new guest to be paused", TIMEOUT, || {
+                Ok(libvirt.has("web", "birch", "suspended"))
+            })?;
+
+            libvirt.kill_service("birch");
+            libvirt.start_service("birch", "--memory 4G")?;
+            libvirt.start_service("ash", "--memory 4G")?;
+            libvirt.await_only_on("web", host, "running")?;
+            libvirt.write("web", host, 2)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hypervisor_whose_tunnel_has_broken_is_ended_and_the_move_goes_on() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        drop(begin_migration(cluster, libvirt)?);
+        libvirt.set("ash", "break-tunnel", true)?;
+        libvirt.virsh("ash", "domjobabort --domain web")?;
+        libvirt.await_shown("web", |shown| {
+            text(&shown["machine"]["error"]).contains("aborted")
+        })?;
+        ensure!(!libvirt.has("web", "birch", "stranded"));
+
+        libvirt.set("ash", "break-tunnel", false)?;
+        libvirt.set("ash", "stall", false)?;
+        libvirt.await_only_on("web", "birch", "running")
+    })
+}
+
+#[test]
 fn a_guest_that_its_source_has_not_resumed_is_resumed_by_its_new_host() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
