@@ -12,9 +12,11 @@ RESTART_SECONDS = 1
 
 
 def command_of_replayer() -> list[str]:
-    "The command that the package's unit runs."
+    "The command that the package's unit runs, with no more capabilities than that has."
     lines = Path('deploy/debian/tidewater-replayer.service').read_text().splitlines()
-    return [rig.BIN, *next(line for line in lines if line.startswith('ExecStart=')).split()[1:]]
+    unit = dict(line.split('=', 1) for line in lines if '=' in line)
+    capabilities = ','.join(['-all', *('+' + it.removeprefix('CAP_').lower() for it in unit['CapabilityBoundingSet'].split())])
+    return ['setpriv', '--no-new-privs', f'--bounding-set={capabilities}', rig.BIN, *unit['ExecStart'].split()[1:]]
 
 
 class Units:

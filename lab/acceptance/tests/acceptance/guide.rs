@@ -53,7 +53,7 @@ pub(crate) fn after_the_guide(
 }
 
 fn boot(containers: &Containers, package: &Path, name: &str) -> Result<Container> {
-    let machine = containers.boot(name)?;
+    let machine = containers.boot_with_data_drive(name)?;
     machine.shell(&format!("cp {} /root; {MOUNT_DATA}", package.display()))?;
     Ok(machine)
 }

@@ -31,8 +31,8 @@ fn the_installed_package_moves_a_disk_and_comes_back_from_ten_kills_in_a_row() -
 fn install_move_and_kill(containers: &Containers) -> Result<()> {
     let shared = containers.shared_directory();
     let package = build_package(containers)?;
-    let ash = containers.boot("ash")?;
-    let birch = containers.boot("birch")?;
+    let ash = containers.boot_with_data_drive("ash")?;
+    let birch = containers.boot_with_data_drive("birch")?;
     let controller = format!("{}:7400", ash.place().address());
     for host in [&ash, &birch] {
         host.shell(&format!(
@@ -73,6 +73,9 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
     })?;
 
     renew_under_the_same_address(&ash, &birch)?;
+    wait_until("the agent's unit to start the replayer", TIMEOUT, || {
+        Ok((ash.shell("test -S /run/tidewater-replayer/socket")).is_ok())
+    })?;
 
     // An import and an attachment use system calls that the unit's sandbox could forbid.
     ash.shell("truncate --size=32M /srv/images/db.raw; chown tidewater /srv/images/db.raw")?;
@@ -150,7 +153,7 @@ pub(crate) fn build_package(containers: &Containers) -> Result<PathBuf> {
     Ok(package)
 }
 
-/// Puts a container's disks on a real file system, whose top directory belongs to root as a new one's does.
+/// Puts a container's disks on its data drive, whose top directory belongs to root as a new one's does.
 pub(crate) const MOUNT_DATA: &str = "
     mkdir -p /srv/data /var/lib/tidewater
     echo '/srv/data /var/lib/tidewater none bind' >>/etc/fstab

@@ -7,6 +7,10 @@ shift 5
 cd "$drive"
 mkdir -p upper work root srv
 mount -t overlay -o "lowerdir=$base,upperdir=upper,workdir=work" root root
+if [ -d "$drive-data" ]; then
+  mkdir -p srv/data
+  mount --bind "$drive-data" srv/data
+fi
 mkdir -p /run/systemd
 mount -t tmpfs run /run/systemd
 

@@ -49,6 +49,7 @@ pub struct Container {
     name: String,
     place: Place,
     drive: LoopMount,
+    data_drive: Option<LoopMount>,
     /// Absent while the power is cut.
     running: Mutex<Option<Running>>,
 }
@@ -113,6 +114,15 @@ impl Containers {
     /// Its `/srv` is directly on its ext4 drive, which also holds the changes to its root. Its
     /// journal is copied to the sandbox's log of the same name.
     pub fn boot(&self, name: &str) -> Result<Container> {
+        self.boot_with(name, None)
+    }
+
+    /// Like [`Containers::boot`], with a second drive that holds only `/srv/data`.
+    pub fn boot_with_data_drive(&self, name: &str) -> Result<Container> {
+        self.boot_with(name, Some(self.add_drive(&format!("{name}-data"))?))
+    }
+
+    fn add_drive(&self, name: &str) -> Result<LoopMount> {
         let mount_point = self.sandbox.path(name);
         fs::create_dir(&mount_point)?;
         let options = MountOptions {
@@ -120,10 +130,15 @@ impl Containers {
             size_bytes: DRIVE_BYTES,
             is_faulty: false,
         };
+        LoopMount::create(options, &mount_point)
+    }
+
+    fn boot_with(&self, name: &str, data_drive: Option<LoopMount>) -> Result<Container> {
         let container = Container {
             name: name.into(),
             place: self.network.add(0)?,
-            drive: LoopMount::create(options, &mount_point)?,
+            drive: self.add_drive(name)?,
+            data_drive,
             running: Mutex::default(),
         };
         self.start(&container)?;
@@ -136,13 +151,13 @@ impl Containers {
         let _mounts = File::open(format!("/proc/{}/ns/mnt", container.init_process()?))?;
         self.network.unplug(&container.place)?;
         *container.running.lock() = None;
-        container.drive.shut_down(PowerLoss::Total)?;
-        container.drive.unmount()
+        (container.drives()).try_for_each(|drive| drive.shut_down(PowerLoss::Total))?;
+        container.drives().try_for_each(LoopMount::unmount)
     }
 
     /// Boots a container whose power was cut, and waits until systemd has started it up.
     pub fn restore_power(&self, container: &Container) -> Result<()> {
-        container.drive.mount()?;
+        container.drives().try_for_each(LoopMount::mount)?;
         self.network.reboot(&container.place)?;
         self.start(container)
     }
@@ -173,6 +188,10 @@ impl Containers {
 }
 
 impl Container {
+    fn drives(&self) -> impl Iterator<Item = &LoopMount> {
+        std::iter::once(&self.drive).chain(&self.data_drive)
+    }
+
     /// The container's host name.
     pub fn name(&self) -> &str {
         &self.name
