@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::{
-    DeviceFault, FileSystem, Operation, PowerLoss, StandbyState, TIMEOUT, have_root, wait_for,
-    wait_until,
+    DeviceFault, FileSystem, Node, Operation, PowerLoss, StandbyState, TIMEOUT, have_root,
+    wait_for, wait_until,
 };
 
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
@@ -65,6 +66,13 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
     })
 }
 
+/// Has the drive refuse writes to `image`, and keeps its copy from moving a block elsewhere. The copy first tries a new
+/// block out in a file, and a directory now has that file's name.
+fn refuse_writes_to(host: &Node, image: PathBuf) -> Result<()> {
+    std::fs::create_dir(image.with_file_name("trial"))?;
+    host.break_device(DeviceFault::FailingIn(Operation::Write, vec![image]))
+}
+
 #[test]
 fn a_write_that_the_image_refuses_for_a_while_is_still_read_and_moves_with_the_disk() -> Result<()>
 {
@@ -83,8 +91,7 @@ fn a_write_that_the_image_refuses_for_a_while_is_still_read_and_moves_with_the_d
         let job = cluster.hold("db", "cedar")?;
         let image = cluster.image("db", "ash")?;
 
-        ash.break_device(DeviceFault::FailingIn(Operation::Write, vec![image]))?;
-        // A whole block would be moved off its bad sector.
+        refuse_writes_to(ash, image)?;
         guest.write(0, &[2; 2048])?;
         wait_until("the image to refuse the write", TIMEOUT, || {
             Ok(ash
@@ -174,8 +181,7 @@ fn a_promotion_takes_the_disk_from_an_image_that_refuses_a_write() -> Result<()>
         cli.standby_add("db", &["--to", "birch", "--sync"])?;
         cli.wait_for_standby("db", StandbyState::Current)?;
         let image = cluster.image("db", "ash")?;
-        ash.break_device(DeviceFault::FailingIn(Operation::Write, vec![image]))?;
-        // A whole block would be moved off its bad sector.
+        refuse_writes_to(ash, image)?;
         guest.write(0, &[2; 2048])?;
         wait_until("the image to refuse the write", TIMEOUT, || {
             Ok((ash.log()?).contains("cannot apply the guest's staged writes"))
