@@ -64,9 +64,11 @@ fn build() -> Result<PathBuf> {
         "--bin=tidewater",
         "--message-format=json",
     ]);
-    if !cfg!(debug_assertions) {
-        cargo.arg("--release");
-    }
+    // With the tests' features, a debug build shares their dependencies.
+    cargo.arg(match cfg!(debug_assertions) {
+        true => "--package=tidewater-features",
+        false => "--release",
+    });
     let messages = cargo.run()?;
     let executable = |line: &str| {
         let message: serde_json::Value = serde_json::from_str(line).ok()?;
