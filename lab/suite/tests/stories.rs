@@ -32,9 +32,10 @@ fn listed_stories() -> Vec<String> {
 
 fn story(name: String) -> Trial {
     let story = name.splitn(3, "::").last().unwrap_or_default().to_owned();
-    Trial::test(name, move || {
-        run(script("defects").args(["--play", &story]))
-    })
+    Trial::test(
+        name,
+        move || run(script("defects").args(["--play", &story])),
+    )
 }
 
 fn main() -> ExitCode {

@@ -7,6 +7,7 @@ use tidewater_ownership::AttachMode;
 use crate::browser::Browser;
 use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
 use crate::evacuations;
+use crate::protected_vms::{DISKS, protected_vm};
 
 fn of(hosts: &[&str], options: RolloutOptions) -> StartRollout {
     StartRollout {
@@ -416,6 +417,47 @@ async fn a_restored_turn_excuses_no_standby_and_is_not_handed_out_again() {
             cluster.client.start_move(&move_to("db", "birch")).await,
             "birch",
         );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_vms_standbys_on_two_hosts_are_not_excused_beyond_their_patch() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        protected_vm(&cluster).await;
+        // This leaves one standby on aspen and the other on birch. Neither can catch up, and no host can take both.
+        for host in ["aspen", "birch", "ash"] {
+            cluster.relocate(DISKS[0], host).await;
+        }
+        cluster.agents["ash"].script(|report| {
+            for standby in &mut report.standbys {
+                (standby.caught_up, standby.bytes_per_second) = (false, 100);
+            }
+        });
+        cluster.client.cordon_host(&name("beech")).await.unwrap();
+        let options = RolloutOptions {
+            keep_standbys: true,
+            max_out: 2,
+            canary: 0,
+            ..Default::default()
+        };
+        let id = start(&cluster, &["aspen", "birch"], options).await;
+        for host in ["aspen", "birch"] {
+            until(async || take(&cluster, &id, host).await.ok()).await;
+        }
+        let is_excused = async |disk| cluster.record(disk).await.has_excused_standby();
+        for disk in DISKS {
+            assert!(is_excused(disk).await);
+        }
+
+        for host in ["aspen", "birch"] {
+            let patched = FinishHost::default();
+            (cluster.client.finish_host(&id, &name(host), &patched).await).unwrap();
+        }
+        for disk in DISKS {
+            until(async || (!is_excused(disk).await).then_some(())).await;
+        }
     })
     .await;
 }

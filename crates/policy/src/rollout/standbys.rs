@@ -12,6 +12,7 @@ use tidewater_ownership::{Change, DiskRecord, HostName};
 use super::machine::Draft;
 use crate::disks;
 use crate::facts::standbys;
+use crate::standbys::mending;
 
 /// The updates that leave exactly those standbys excused which should be.
 pub fn excuses(cluster: &Cluster) -> Vec<RegistryUpdate> {
@@ -68,7 +69,8 @@ pub(super) fn are_due(rollout: Stored, turn: &Turn) -> bool {
 }
 
 /// An excuse begins when the host is about to be handed out. It ends when the standby has caught up, or has had as
-/// long for that as a host has to come back.
+/// long for that as a host has to come back. A VM's standbys on several hosts get no common point by waiting, and an
+/// excuse keeps them from being brought together, so theirs ends as soon as the host is done.
 fn is_due(cluster: &Cluster, record: &DiskRecord) -> bool {
     let Some(standby) = &record.standby else {
         return false;
@@ -82,6 +84,7 @@ fn is_due(cluster: &Cluster, record: &DiskRecord) -> bool {
                     && turn.times.ended_at.is_some_and(is_recent)
                     && !cluster.is_known_down(&standby.location.host)
                     && !standbys::is_caught_up(cluster, record, &standby.location)
+                    && !mending::is_scattered(cluster, record)
             }
             // A host that was once ready keeps its place. Its disks must not lack protection while it is held up.
             Stage::Clearing if are_due(rollout, turn) => {

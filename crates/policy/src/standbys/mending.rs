@@ -110,7 +110,7 @@ pub(crate) fn may_mend(cluster: &Cluster, record: &DiskRecord) -> bool {
 
 /// Whether the record's unit gets no common point only because its standbys are on several hosts, and no move is about
 /// to change that. The promotion of a single disk can leave it so.
-fn is_scattered(cluster: &Cluster, record: &DiskRecord) -> bool {
+pub(crate) fn is_scattered(cluster: &Cluster, record: &DiskRecord) -> bool {
     let members = || units::unit(cluster, record);
     let mut hosts = members().filter_map(|it| Some(&it.standby.as_ref()?.location.host));
     hosts
