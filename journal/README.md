@@ -169,7 +169,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |
 | [rare-failures](rare-failures.md) | why whole runs of the suite failed, and what found the causes |
 | [races-in-tests](races-in-tests.md) | how races were looked for in the tests, and the two that were the product's |
-| [suite-time](suite-time.md) | what runs side by side in `scripts/test`, and which tests keep their room |
+| [suite-time](suite-time.md) | one queue and two lanes for `scripts/test`, and where its CPU time goes |
 | [dawdling](dawdling.md) | random pauses in the rig bring out the races of tests |
 | [placement-rule](placement-rule.md) | labels, VMs that stay apart, VMs that cannot migrate, and sampling hosts |
 | [slow-machines](slow-machines.md) | telling a limping drive or path from a busy one, and what follows from a verdict |

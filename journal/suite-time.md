@@ -1,6 +1,67 @@
 # Making the test suite quicker
 
-Date: 2027-01-08. Status: in force.
+Date: 2027-01-10. Status: in force. It replaces [the first attempt](#the-first-attempt), which is kept below.
+
+**Problem.** `scripts/test` had grown to 40 minutes on 32 cores. Its stages ran in series, and most tests only wait. The aim was 15 minutes from a clean
+clone, with no check dropped, no retry, and no change to any fault test.
+
+## Where the time goes
+
+These are the tests of 7fea7fea, each measured in a cgroup of its own. Other work kept the machine at a load of 100 to 600, so the CPU times are the better guide.
+
+| tests | how many | minutes in series | CPU minutes | cores while running |
+| --- | --- | --- | --- | --- |
+| torture | 7 | 22 | 33 | 1.5 |
+| three hypervisors in containers | 25 | 27 | 41 | 1.5 |
+| fleets of 50 hosts | 6 | 21 | 20 | 1.0 |
+| single guests | 49 | 19 | 14 | 0.8 |
+| stories with VMs or a cloud, and OpenStack (from a sample) | 39 | 38 | 38 | 1.0 |
+| plain stories | 217 | 70 | 17 | 0.24 |
+| the controller's API | 734 | 59 | 10 | 0.17 |
+| acceptance | 875 | 150 | 45 | 0.3 |
+| models and simulations | 600 | | 29 | all that they find |
+
+With the rest that is about 270 CPU minutes, or 8.5 minutes of 32 cores. Building the workspace's own crates takes 52 CPU minutes more. Its dependencies, clippy, the last release and the roots
+take an estimated 55. So 12 minutes is the floor, and 15 needs the cores to be busy four fifths of the time.
+
+## The design
+
+| change | what it gains by itself |
+| --- | --- |
+| The stories and OpenStack are tests of nextest, through `lab/suite/tests/stories.rs`. `scripts/defects` still judges each. | They took 16 minutes after the tests, and now run beside them. |
+| The heavy lane has 20 cores for 12 tests. The light lane has 12 cores for 32 waiting tests and 4 that compute. | Six heavy tests used to fill all slots while 23 cores were idle. The models no longer need a stage of their own. |
+| Each test has a cgroup with an equal weight, and one that only computes has a quarter. | A simulation with twelve threads cannot starve a neighbour. The cgroup also gives each test's CPU time. |
+| Each test has its own mounts, its own `/dev/shm`, and an ext4 drive in memory. | No sync waits for a build or a neighbour. Making one takes about 20 ms. |
+| The longest tests start first, in five classes. | The run does not end with one long test. |
+| The four roots are built at once, without dpkg's syncs. | All four took 77 s. Two took 170 s in series. |
+| The tests' package is built once. | Some fifty tests each held its lock for 6 s, and spent 13 CPU seconds. |
+| No test waits for a linter, and clippy yields to the build. | Its 12 CPU minutes fill the build's gaps. |
+| Every crate's tests depend on `lab/features`. | `cargo test -p tidewater-controller` built its dependencies again, in 21 CPU minutes. |
+
+Without root, the lanes are only affinities. A machine with fewer than 32 cores or 80 GiB has no lanes and no drives in memory, and runs one waiting test for each core, or four at least.
+
+## What was rejected, and wrong guesses
+
+- **One drive for each lane.** A loop device has one worker and ext4 has one journal, so tests would still wait for each other. A story's new namespace would also have copied its neighbours' mounts, and kept their file systems mounted through a power cut.
+- **Fourteen heavy tests at once.** It would be about a minute quicker, but leaves each 1.4 cores where they use 1.5. In a run that got 0.8, torture took three times as long and recovered late, and an ssh connection timed out.
+- **The idle class for the models.** It was tried first. Single-threaded models then got a quarter of a core, and a thread that hardly runs can hold a lock of the kernel.
+- **`mount -o loop`.** It reads the files of every loop device in `/sys`, and was seen waiting there among the agents. `losetup --find` does not.
+- **Cgroups only where the controllers are.** With cgroup v1, systemd-nspawn copies its path from the unified hierarchy into systemd's, where the rig then could not remove it. The test of the rig's cleaning showed that.
+- **Naming a test's cgroup after its process.** The ids wrap every 20 s in a run.
+- **Not waiting for the last release.** It is the only old release that is still built, and builds sooner than the checkout.
+- **cargo-hakari.** It makes its crate an ordinary dependency, and 25 lines by hand were enough. The first check of them compared sets of packages, in which the build scripts' `libc` hid that the tests' own lacked a feature.
+- **A subject for each defect in `defects.toml`.** Most stories belong to several, and words in their titles find those with no upkeep. The choice is generous: a subject has 40 to 500 stories.
+
+## What can still fail by chance
+
+The first run in the new queue found [a defect of rollouts](bugs/parted-standbys-stay-excused-after-a-rollout.md) that an idle machine hid.
+
+On a starved machine the kernel's one lock of all networks was held for up to 3 s. An agent lists its addresses before its first report, so it then took up to 8 s to report. A test that restarts an agent, and
+does not wait until it is up, can find it down. The lanes are meant to prevent such starving, so nothing else may run beside the suite.
+
+Only the cgroups of version 1 have been run. Where those of version 2 cannot be set up, the affinities remain.
+
+## The first attempt
 
 **Problem.** CI took 37 minutes on 32 cores, and was about to grow. `scripts/test` did one thing at a time: packages, QEMU, cargo-deb, two Debian
 roots, clippy, the build, the previous version, the tests on 12 threads, and then about ten minutes of expected failures. The aim was 25 minutes
@@ -8,7 +69,7 @@ with no fault test loosened. A run that fails by chance costs far more than a fe
 
 All figures below are from a machine that others were using, so they are CPU time or estimates where they say so.
 
-## What was changed
+### What was changed
 
 | change | what it gains by itself |
 | --- | --- |
@@ -18,20 +79,20 @@ All figures below are from a machine that others were using, so they are CPU tim
 | The expected failures run beside the model of roll calls, after all other tests. | The shorter of the two no longer counts. The model has no limit of time but 16 minutes, and an open defect's story cannot fail the run. |
 | The proved [limits](limits.md) are no longer run. | With the defects that have been fixed, that leaves about a quarter of the stories. |
 
-## The room of the other tests
+### The room of the other tests
 
 The profile `wide` has 24 threads, and every test that is not known to wait counts twice what it did. So torture, the real VMs, the models and the
 simulations have exactly as many neighbours of their own kind as before. So do the acceptance modules that keep several guests busy or look at a clock.
 Machines with fewer than 24 cores run as they did.
 
-## What was not done
+### What was not done
 
 - **More threads for everything.** Torture has already been [starved in CI](bugs/torture-starved-in-ci.md) once, and it has a real limit of 30 s for recovery.
 - **The models at a low priority beside the other tests.** A niced thread still takes its share of a core's other hardware thread, and of the memory bus. That is what starved torture.
 - **The expected failures beside the tests.** Each story is a whole cluster that nextest does not count.
 - **Less optimisation for the tests' build.** It would save under two minutes of compiling, and slow every daemon in every test that has a limit of time.
 
-## Measured
+### Measured
 
 On 32 cores, from a fresh clone with an empty `.cache` and the packages installed, 2c888fdd took 26:08. Other work ran beside it, among that the stories of the fixed defects.
 
