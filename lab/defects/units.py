@@ -13,7 +13,7 @@ RESTART_SECONDS = 1
 
 def command_of_replayer() -> list[str]:
     "The command that the package's unit runs, with no more capabilities than that has."
-    lines = Path('deploy/debian/tidewater-replayer.service').read_text().splitlines()
+    lines = (Path(__file__).resolve().parents[2] / 'deploy/debian/tidewater-replayer.service').read_text().splitlines()
     unit = dict(line.split('=', 1) for line in lines if '=' in line)
     capabilities = ','.join(['-all', *('+' + it.removeprefix('CAP_').lower() for it in unit['CapabilityBoundingSet'].split())])
     return ['setpriv', '--no-new-privs', f'--bounding-set={capabilities}', rig.BIN, *unit['ExecStart'].split()[1:]]
