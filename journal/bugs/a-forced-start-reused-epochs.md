@@ -33,3 +33,4 @@ Nor need every lost registry do so. Ash knows that it was itself forced to start
 
 Since 2027-01-10 every such owner waits for an operator once the registry is lost, whoever else answers. That replaces the comparison of two histories. A failover and a waiver leave the same note as a forced start, and
 they allow the same history, since the copy that was passed over can be forced later. So those disks wait too. A guest whose owner has kept running is not disturbed.
+`the_copy_of_a_second_winner_is_kept_whatever_its_epoch` lost its registry after a forced start. It now demands that wait, and that the alert names the right copy.

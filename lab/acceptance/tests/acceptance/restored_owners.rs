@@ -360,9 +360,12 @@ fn the_copy_of_a_second_winner_is_kept_whatever_its_epoch() -> Result<()> {
             .disk_recover("db", "other", &["--from", "birch"])?;
         assert_eq!(read_mark(cluster, "other", "birch")?, AFTER_FAILOVER);
 
-        // The copy itself remembers that it is kept.
+        // The owner remembers that it was forced, and the other copy that it is kept.
         lose_registry(cluster)?;
         cluster.node("controller-0").start()?;
+        await_alert(cluster, "disk_waiting", "force-start db --use ash")?;
+        cluster.operate("disk force-start db --use ash")?;
+        assert_eq!(read_mark(cluster, "db", "ash")?, AFTER_FORCING);
         await_alert(cluster, "copy_kept", "--from birch")?;
         assert_eq!(cluster.cli().disk("db")?.owner, "ash");
         cluster.operate("disk discard-copy db --host birch")?;
