@@ -12,10 +12,14 @@ use tidewater_api::agent::ADDRESSES_MAX;
 /// The time between two searches, each of which reads the name of every process. It is a judgement.
 pub(super) const INTERVAL: Duration = Duration::from_secs(30);
 
+/// An empty list would say that nothing runs here. A full one says that anything may.
+pub(super) fn unknown() -> Vec<IpAddr> {
+    vec![Ipv4Addr::UNSPECIFIED.into(); ADDRESSES_MAX]
+}
+
 pub(super) fn find() -> Vec<IpAddr> {
     let Ok(all) = if_addrs::get_if_addrs() else {
-        // An empty list would say that nothing runs here. A full one says that anything may.
-        return vec![Ipv4Addr::UNSPECIFIED.into(); ADDRESSES_MAX];
+        return unknown();
     };
     let reachable = all
         .into_iter()

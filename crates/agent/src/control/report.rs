@@ -75,8 +75,10 @@ pub(crate) async fn keep_reporting(
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
     reporter.agent = Some(agent);
-    let mut addresses = looks::watch(addresses::INTERVAL, addresses::find).await;
-    let runs_vms = looks::watch(taps::INTERVAL, taps::find).await;
+    let (mut addresses, runs_vms) = tokio::join!(
+        looks::watch(addresses::INTERVAL, addresses::find, addresses::unknown()),
+        looks::watch(taps::INTERVAL, taps::find, true),
+    );
     let mut positions = Positions::default();
     let mut activity = ActivityMeter::default();
     let mut is_failing = false;
