@@ -40,6 +40,11 @@ take an estimated 55. So 12 minutes is the floor, and 15 needs the cores to be b
 
 Without root, the lanes are only affinities. A machine with fewer than 32 cores or 80 GiB has no lanes and no drives in memory, and runs one waiting test for each core, or four at least.
 
+After an edit of the controller or its policy, `cargo quick -p tidewater-controller` has built its tests in 12 to 15 s, at a load of 50.
+
+The first whole run shared the machine with eight builds, and got about 16 cores. Its tests took 18:21 and 302 CPU minutes, of which the heavy lane had 197, since torture spends more the longer it takes.
+Of 3,507 tests, 28 failed. About half of those failures came from changes of the same hour, and most of the others from starving.
+
 ## What was rejected, and wrong guesses
 
 - **One drive for each lane.** A loop device has one worker and ext4 has one journal, so tests would still wait for each other. A story's new namespace would also have copied its neighbours' mounts, and kept their file systems mounted through a power cut.
