@@ -9,6 +9,9 @@ Date: 2027-01-09. Status: fixed, at the second try. Found by independent testing
 **Fix.** The file `spill.sums` has a checksum for each staged block (`volume/replica/spill/sums.rs`), and is synced with the index. The standby reads the spill back from the drive before it seals it. At a mismatch it drops the catch-up
 and keeps its point, and the next stream compares hashes. The blocks are checked again as they are applied, when a mismatch costs the point. A pin's undo file is a spill too, and had no checksums at all. Its damage now reads as an error.
 
+At first a comparison's reads of the spill were checked too. The simulation then found sound copies to differ, since a block that was being rewritten at an error can be newer than its checksum. Those reads are unchecked again.
+If such a block is found equal and is not sent again, the catch-up is dropped at its seal, which costs only time.
+
 | option | verdict |
 | --- | --- |
 | Checksums in memory | The first try. It ended at a restart, and at 16 GiB. |

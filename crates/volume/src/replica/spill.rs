@@ -272,8 +272,18 @@ impl Spill {
         self.present.next_run(blocks)
     }
 
-    /// Puts the staged blocks over `buffer`, which holds the image from `offset` on. A damaged one fails as a bad sector does.
+    /// Puts the staged blocks over `buffer`, which holds the image from `offset` on. They are not checked, because one
+    /// that was being rewritten at a crash may be sound and fail its checksum. A comparison judges them by their contents.
     pub(super) fn overlay(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.put_over(buffer, offset, false)
+    }
+
+    /// Like [`Spill::overlay`], for a spill whose blocks are never rewritten. A damaged one fails as a bad sector does.
+    pub(super) fn overlay_checked(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.put_over(buffer, offset, true)
+    }
+
+    fn put_over(&self, buffer: &mut [u8], offset: u64, checks: bool) -> io::Result<()> {
         self.data.check_readable()?;
         let bytes = offset..offset + buffer.len() as u64;
         for run in self.present.runs(BlockRange::covering(bytes.clone())) {
@@ -281,7 +291,7 @@ impl Spill {
                 continue;
             };
             let staged = self.data.read_shared(self.bytes(run))?;
-            if self.first_wrong(run.start, &staged)?.is_some() {
+            if checks && self.first_wrong(run.start, &staged)?.is_some() {
                 return Err(io::Error::other(Mismatch));
             }
             let staged = &staged[within(&shared, run.start * BLOCK_BYTES)];

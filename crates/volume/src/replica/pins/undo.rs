@@ -146,7 +146,7 @@ impl Undo {
     /// Puts the saved blocks over `buffer`, which holds the image from `offset` on.
     pub(in crate::replica) fn overlay(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let saved = self.saved.read();
-        (saved.as_ref().ok_or(VolumeError::Closed)?).overlay(buffer, offset)
+        (saved.as_ref().ok_or(VolumeError::Closed)?).overlay_checked(buffer, offset)
     }
 
     /// Returns the first part of `bytes` that has been saved.
