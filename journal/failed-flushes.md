@@ -33,7 +33,7 @@ With the socket, an agent's first question waits for any replay that is under wa
 So after such a failure the agent flushes, and writes the same data again without a flush. Only if the drive takes the first and refuses the second was it a bad sector.
 
 **A sync whose result nobody knows** is left by every kill of a busy agent before Linux 6.5. Stopping for that would make a kill cost a reset of the machine wherever the drive cannot be replayed.
-So such a drive is replayed if that is possible, and is otherwise used as after a power cut.
+So such a drive is replayed if that is possible, and is otherwise used as after a power cut. It is [shut down only once it has been unmounted](bugs/kill-leaves-a-busy-drive-shut-down.md).
 
 **Shared memory outlasts a replay,** unlike a power cut. A copy's witness used to prove that its unsynced writes were kept. It now names the page cache, and a copy that finds another one undoes its writes to new blocks.
 

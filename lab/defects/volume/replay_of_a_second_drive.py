@@ -3,11 +3,9 @@ keep its connection and its unflushed write. Before that, the agent's user names
 agent's. Neither may be shut down.
 
 With `unknown` the agent has no io_uring, and is killed during that flush, so that nobody learns its result."""
-import ctypes
 import json
 import os
 import socket
-import struct
 import subprocess
 import sys
 import time
@@ -16,6 +14,7 @@ from pathlib import Path
 import drive
 import rig
 import units
+from old_kernel import forbid_io_uring
 
 USER, IS_UNKNOWN = 65534, 'unknown' in sys.argv
 first, second, foreign = drive.Drive('ash', '200M'), drive.Drive('second', '200M'), drive.Drive('foreign', '50M')
@@ -23,13 +22,6 @@ binary, directory = f'{rig.ROOT}/tidewater', f'{second.dir}/tidewater'
 drive.sh(f'chmod 755 {rig.ROOT}; mkdir {directory}; chown {USER} {first.dir} {directory} {foreign.dir}; mount -o remount,noatime,commit=7 {second.dir}')
 drive.sh(f'touch {binary}; mount --bind {rig.BIN} {binary}')
 rig.mounts.append(binary)
-
-
-def forbid_io_uring() -> None:
-    "Makes `io_uring_setup`, which has one number on every architecture, fail with ENOSYS."
-    steps = [(0x20, 0, 0, 0), (0x15, 0, 1, 425), (6, 0, 0, 0x50000 | 38), (6, 0, 0, 0x7fff0000)]
-    program = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *step) for step in steps))
-    assert ctypes.CDLL(None).prctl(22, 2, struct.pack('HP', len(steps), ctypes.addressof(program))) == 0
 
 
 def start_agent() -> None:

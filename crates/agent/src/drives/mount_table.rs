@@ -36,6 +36,13 @@ impl MountTable {
         Ok(Self::parse(&fs::read("/proc/self/mountinfo")?))
     }
 
+    /// Whether any process has a mount of the file system on `device`, in whichever namespace.
+    pub fn is_mounted_anywhere(device: u64) -> io::Result<bool> {
+        let tables = fs::read_dir("/proc")?.flatten();
+        let mut tables = tables.filter_map(|it| fs::read(it.path().join("mountinfo")).ok());
+        Ok(tables.any(|text| Self::parse(&text).0.iter().any(|it| it.device == device)))
+    }
+
     fn parse(text: &[u8]) -> Self {
         Self(text.split(|it| *it == b'\n').filter_map(parse).collect())
     }

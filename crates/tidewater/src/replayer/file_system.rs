@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::mount::UnmountFlags;
+use rustix::fs::{CWD, Mode, OFlags, openat};
+use rustix::mount::{OpenTreeFlags, UnmountFlags, open_tree};
 use tidewater_agent::mount_table::{Mount, MountTable, neighbour_of};
 use tidewater_agent::replay::stranger_in;
 use tidewater_volume::storage::Mounting;
@@ -91,10 +92,8 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Stops all writing to the drive, unless the file system may hold anything but the files of `user`'s agent.
-    pub(super) fn shut_down(&self, user: u32) -> Result<()> {
-        let top = fs::File::open(&self.mount.point)?;
-        ensure!(top.metadata()?.dev() == self.device(), "it has been moved");
+    /// Fails if the file system may hold anything but the files of `user`'s agent.
+    pub(super) fn expect_only_files_of(&self, user: u32) -> Result<()> {
         let mut stranger = neighbour_of(&self.mount.point, &self.directories)?;
         for directory in &self.directories {
             stranger = match fs::symlink_metadata(directory)? {
@@ -105,6 +104,27 @@ impl FileSystem {
         if let Some(stranger) = stranger {
             bail!("it holds {stranger:?}, which is not the agent's");
         }
+        Ok(())
+    }
+
+    /// Stops all writing to the drive, unless the file system may hold anything but the files of `user`'s agent.
+    pub(super) fn shut_down(&self, user: u32) -> Result<()> {
+        let top = fs::File::open(&self.mount.point)?;
+        self.expect_only_files_of(user)?;
+        self.shut_down_through(&top)
+    }
+
+    /// Opens the file system through a mount that is attached nowhere. While that is open, an unmount leaves the
+    /// file system in the kernel, and writes nothing.
+    pub(super) fn hold(&self) -> Result<fs::File> {
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+        let mount = open_tree(CWD, &self.mount.point, flags)?;
+        Ok(openat(mount, ".", OFlags::CLOEXEC, Mode::empty())?.into())
+    }
+
+    /// Stops all writing to the drive. `top` must be open on this file system.
+    pub(super) fn shut_down_through(&self, top: &fs::File) -> Result<()> {
+        ensure!(top.metadata()?.dev() == self.device(), "it has been moved");
         // SAFETY: the call only reads the four bytes of the flag, and the descriptor is open.
         let result = unsafe { libc::ioctl(top.as_raw_fd(), SHUTDOWN as _, &WITHOUT_LOG) };
         ensure!(result == 0, io::Error::last_os_error());

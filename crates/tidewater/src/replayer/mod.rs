@@ -4,6 +4,9 @@
 //! It shuts down only a file system that holds a directory of the agent's settings, which belong to root, and nothing
 //! but the agent's files. The agent may be in an attacker's hands, and so can only say when. If it names the file
 //! system of `/srv`, which is in no setting, nothing happens. `tidewater_agent::replay` describes the exchange.
+//!
+//! A file system that is only *doubted* has probably failed nothing. So it is shut down only once it has been unmounted
+//! everywhere, and stays in use if a shell has its working directory there.
 
 mod file_system;
 
@@ -15,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use tidewater_agent::mount_table::MountTable;
 use tidewater_agent::replay::{Answer, Request, SOCKET, UNMOUNT_TIME};
 use tidewater_volume::storage::Mounting;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -53,8 +57,19 @@ struct History {
     replays: BTreeMap<u64, Vec<Instant>>,
     /// The file systems that could not be unmounted. The agent is not told to exit for them again.
     held: BTreeSet<Mounting>,
+    /// The doubted ones that could not be unmounted. The next agent inherits that doubt, and goes on.
+    spared: BTreeSet<Mounting>,
     /// The agent repeats its request every second, and the log says each thing once.
     complaints: BTreeSet<String>,
+}
+
+/// Why a file system is replayed.
+#[derive(Clone, Copy, Debug)]
+enum Cause {
+    /// It has failed, and has been shut down.
+    Failure,
+    /// Nobody knows the result of one of its flushes. It has not been shut down yet.
+    Doubt,
 }
 
 impl Replayer {
@@ -91,7 +106,7 @@ impl Replayer {
         let mut replays = Vec::new();
         for system in FileSystem::all(settings.get("DATA"), &drives)? {
             match self.begin(&system, &request, user, history) {
-                Ok(is_begun) => replays.extend(is_begun.then_some(system)),
+                Ok(cause) => replays.extend(cause.map(|cause| (system, cause))),
                 Err(error) => {
                     history.complain(&error.context(format!("{system} is not replayed")));
                 }
@@ -105,55 +120,94 @@ impl Replayer {
             .ok();
         drop(stream);
         // The agent goes on without any other drive, but not without this one.
-        replays.sort_by_key(|system| !system.holds_data);
+        replays.sort_by_key(|(system, _)| !system.holds_data);
         let deadline = Instant::now() + UNMOUNT_TIME;
-        for system in replays {
-            if let Err(error) = finish(&system, deadline) {
-                history.held.insert(system.mounting);
-                history.complain(&error.context(format!("{system} is shut down until a reboot")));
+        for (system, cause) in replays {
+            let (result, left, outcome) = match cause {
+                Cause::Failure => (
+                    finish(&system, deadline),
+                    &mut history.held,
+                    "is shut down until a reboot",
+                ),
+                Cause::Doubt => (
+                    replay_if_unused(&system, deadline),
+                    &mut history.spared,
+                    "is not replayed",
+                ),
+            };
+            if let Err(error) = result {
+                left.insert(system.mounting);
+                history.complain(&error.context(format!("{system} {outcome}")));
             }
         }
         Ok(())
     }
 
-    /// Shuts `system` down if that is due, and returns whether it is to be mounted again.
+    /// Shuts `system` down if it has failed, and returns why it is to be mounted again, if it is.
     fn begin(
         &self,
         system: &FileSystem,
         request: &Request,
         user: u32,
         history: &mut History,
-    ) -> Result<bool> {
+    ) -> Result<Option<Cause>> {
         let replays = history.replays.entry(system.device()).or_default();
         replays.retain(|at| at.elapsed() < Duration::from_hours(1));
         let obstacle = system.obstacle().or_else(|| {
             (replays.len() >= self.replays_max).then(|| "it has failed too often".to_owned())
         });
         let is_down = system.has_shut_itself_down();
-        let is_due = is_down
-            || request.stopped.contains(&system.mounting)
-            || (request.doubted.contains(&system.mounting) && obstacle.is_none());
-        if !is_due || history.held.contains(&system.mounting) {
-            return Ok(false);
+        let has_failed = is_down || request.stopped.contains(&system.mounting);
+        let is_doubted = request.doubted.contains(&system.mounting)
+            && !history.spared.remove(&system.mounting)
+            && obstacle.is_none();
+        if !(has_failed || is_doubted) || history.held.contains(&system.mounting) {
+            return Ok(None);
         }
         system.expect_safe_place(user)?;
-        if !is_down {
+        if !has_failed {
+            system.expect_only_files_of(user)?;
+            return Ok(Some(Cause::Doubt));
+        } else if !is_down {
             system.shut_down(user)?;
         }
         if let Some(obstacle) = obstacle {
             tracing::error!("{system} is shut down until a reboot, because {obstacle}");
             history.held.insert(system.mounting);
-            return Ok(false);
+            return Ok(None);
         }
         tracing::warn!("{system} is shut down, and will be mounted again");
         replays.push(Instant::now());
-        Ok(true)
+        Ok(Some(Cause::Failure))
     }
 }
 
 /// Unmounts a file system that has been shut down, and mounts it again.
 fn finish(system: &FileSystem, deadline: Instant) -> Result<()> {
     let _device = system.unmount(deadline)?;
+    mount_again(system)?;
+    expect_replayed(system)
+}
+
+/// Replays a file system that has not been shut down. If anything else uses it, it is left mounted and working.
+fn replay_if_unused(system: &FileSystem, deadline: Instant) -> Result<()> {
+    let top = system.hold()?;
+    let _device = system.unmount(deadline)?;
+    let shut_down = || {
+        let is_mounted = MountTable::is_mounted_anywhere(system.device())?;
+        ensure!(!is_mounted, "another mount namespace has it");
+        system.shut_down_through(&top)
+    };
+    if let Err(error) = shut_down() {
+        return mount_again(system).and(Err(error));
+    }
+    tracing::warn!("{system} is shut down, and will be mounted again");
+    drop(top);
+    mount_again(system)?;
+    expect_replayed(system)
+}
+
+fn mount_again(system: &FileSystem) -> Result<()> {
     while let Err(error) = system.mount() {
         // An agent that started now would take the bare mount point for an empty drive.
         if !system.holds_data {
@@ -162,6 +216,10 @@ fn finish(system: &FileSystem, deadline: Instant) -> Result<()> {
         tracing::error!("cannot mount {system}, and the agent waits for that: {error:#}");
         std::thread::sleep(MOUNT_INTERVAL);
     }
+    Ok(())
+}
+
+fn expect_replayed(system: &FileSystem) -> Result<()> {
     ensure!(!system.has_stayed(), "another mount namespace has it");
     tracing::info!("{system} has been replayed");
     Ok(())
