@@ -1,5 +1,6 @@
 //! The threads that make a transfer's system calls where a ring cannot.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::LazyLock;
@@ -19,6 +20,11 @@ const THREADS_MAX: usize = 8;
 const SPARE_THREADS_MAX: usize = 4096;
 /// How long an idle helper is kept. The value is a judgement.
 const KEEP_ALIVE: Duration = Duration::from_millis(300);
+
+thread_local! {
+    /// Whether this thread is doing the work of [`Helpers::run`].
+    static IS_HELPING: Cell<bool> = const { Cell::new(false) };
+}
 
 /// The helpers of each file system, by its device. A runtime that has no work has no thread.
 static BY_DEVICE: Mutex<BTreeMap<u64, Helpers>> = Mutex::new(BTreeMap::new());
@@ -59,9 +65,9 @@ impl Helpers {
         Ok(Self(Box::leak(Box::new((runtime, Jobs::default())))))
     }
 
-    /// Whether this thread is a helper of any file system.
+    /// Whether this thread is a helper of any file system, or stands in for one. It may then have requests on its ring.
     pub(crate) fn is_this_thread() -> bool {
-        std::thread::current().name() == Some(THREAD_NAME)
+        IS_HELPING.get()
     }
 
     /// Runs `work` on a helper, or on this thread if that is allowed to block.
@@ -69,6 +75,12 @@ impl Helpers {
         self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let work = || {
+            let was_helping = IS_HELPING.replace(true);
+            let result = work();
+            IS_HELPING.set(was_helping);
+            result
+        };
         if is_blocking() {
             return work();
         }
@@ -81,5 +93,25 @@ impl Helpers {
     ) -> T {
         let (runtime, jobs) = self.0;
         join(jobs.spawn(runtime.handle(), work)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::queue::{REQUESTS, block_on};
+    use crate::sync_plain;
+
+    /// A write that gives up the map of holes syncs a directory, while the rest of its batch is in flight.
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
+    fn a_thread_that_stands_in_for_a_helper_syncs_without_blocking_its_own_requests() {
+        let file = tempfile::tempfile().unwrap();
+        block_on(async {
+            let _request = REQUESTS.with_borrow(Clone::clone);
+            let helpers = Helpers::of(0).unwrap();
+            helpers.run(move || sync_plain(&file)).await.unwrap();
+        });
+        assert!(!Helpers::is_this_thread());
     }
 }
