@@ -169,6 +169,37 @@ fn a_flipped_bit_in_a_reopened_spill_stays_out_of_the_image_unless_its_whole_blo
     }
 }
 
+/// After a crash a block may be newer than its checksum. The owner then counts any write that covers it as its
+/// replacement, even one that reaches the standby in two frames.
+#[test]
+fn a_block_of_the_spill_that_fails_its_checksum_is_replaced_by_parts_that_cover_it() {
+    for (second_start, is_damaged_again, is_sealed) in [
+        (1024, false, true),
+        (1536, false, false),
+        (1024, true, false),
+    ] {
+        let mut standby = Standby::with_reopened_spill();
+        let damage_offsets = [Some(1100), is_damaged_again.then_some(500)];
+        for (bytes, offset) in [0..1024, second_start..BLOCK_BYTES]
+            .into_iter()
+            .zip(damage_offsets)
+        {
+            if let Some(offset) = offset {
+                standby.disk.damage("spill".as_ref(), offset);
+            }
+            let data = vec![1; usize::try_from(bytes.end - bytes.start).unwrap()];
+            let content = Content::Data;
+            let blocks = Message::Blocks(vec![Span { bytes, content }]);
+            standby.apply(blocks, data).unwrap();
+        }
+
+        let case = format!("{second_start} {is_damaged_again}");
+        assert_eq!(standby.seal(1).is_ok(), is_sealed, "{case}");
+        let image = standby.volume.image().read(0..SIZE_BYTES).unwrap();
+        assert!(image.iter().all(|byte| *byte == u8::from(is_sealed)));
+    }
+}
+
 /// A comparison reads the block, and must be able to ask for it again on the same stream.
 #[test]
 fn a_block_of_the_spill_that_cannot_be_read_does_not_end_the_stream() {

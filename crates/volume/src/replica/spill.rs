@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_bitmap::RangeSet;
 
 use self::sums::StagedSums;
 use crate::checksums::sums_of;
@@ -29,6 +30,8 @@ pub(super) const SPILL_FILES: [&str; 3] = ["spill", "spill.index", "spill.sums"]
 
 /// The payload of a record of the index whose runs are durable in the image, and are no longer staged.
 const APPLIED: &[u8] = b"applied";
+/// The bit of its checksum that is flipped when a damaged block is written in part.
+const DAMAGED: u32 = 1;
 /// Staged blocks are read back in pieces of at most this size.
 pub(super) const PIECE_BYTES: u64 = 1 << 20;
 
@@ -43,6 +46,9 @@ pub(super) struct Spill {
     unlisted: BlockSet,
     index: Writer,
     sums: StagedSums,
+    /// The bytes that have been written into blocks that fail their checksums. A sender may cut a write anywhere, so
+    /// it may replace such a block in parts.
+    rewritten: RangeSet,
 }
 
 impl Spill {
@@ -69,6 +75,7 @@ impl Spill {
             unlisted: BlockSet::default(),
             index,
             sums,
+            rewritten: RangeSet::new(),
         })
     }
 
@@ -120,6 +127,7 @@ impl Spill {
             unlisted: BlockSet::default(),
             index,
             sums: StagedSums::open(directory, sums, salt, index_bytes)?,
+            rewritten: RangeSet::new(),
         })
     }
 
@@ -157,7 +165,7 @@ impl Spill {
     }
 
     /// Makes `writes` in order, and gives their blocks checksums.
-    fn write(&self, writes: &[WriteOp]) -> io::Result<()> {
+    fn write(&mut self, writes: &[WriteOp]) -> io::Result<()> {
         let (mut edges, mut whole) = (BlockSet::default(), BlockSet::default());
         for write in writes {
             let (blocks, inside) = (write.blocks(), self.blocks_inside(write));
@@ -171,8 +179,16 @@ impl Spill {
         kept.retain(|it| self.present.contains(it.start) && whole.overlapping(*it).count() == 0);
         let mut damaged = Vec::new();
         for (edge, data) in self.read_if_possible(&kept) {
-            damaged.extend(self.first_wrong(edge.start, &data)?);
+            let sum = sums_of([&data[..]])[0];
+            if self.sums.first_wrong(edge.start, &[sum])?.is_some() {
+                damaged.push(edge);
+                // The earlier parts count only if the block is still as they left it.
+                if (self.sums.first_wrong(edge.start, &[sum ^ DAMAGED])?).is_some() {
+                    self.rewritten.remove(self.bytes(edge));
+                }
+            }
         }
+        damaged.retain(|block| !self.completes(*block, writes));
 
         self.data
             .write_blocking(WriteBatch::new(writes), Room::Free)?;
@@ -190,10 +206,21 @@ impl Spill {
         edges.iter().try_for_each(|edge| self.sums.forget(*edge))?;
         for (edge, data) in self.read_if_possible(&edges) {
             // A damaged block goes on failing its checksum until all of it is written.
-            let sum = sums_of([&data[..]])[0] ^ u32::from(damaged.contains(&edge.start));
-            self.sums.note(edge.start, &[sum])?;
+            let mark = if damaged.contains(&edge) { DAMAGED } else { 0 };
+            (self.sums).note(edge.start, &[sums_of([&data[..]])[0] ^ mark])?;
         }
         Ok(())
+    }
+
+    /// Notes the parts that `writes` put into a damaged `block`, and returns whether nothing old is then left of it.
+    fn completes(&mut self, block: BlockRange, writes: &[WriteOp]) -> bool {
+        let bytes = self.bytes(block);
+        (self.rewritten).extend(writes.iter().filter_map(|it| overlap(&it.bytes(), &bytes)));
+        let is_complete = self.rewritten.overlapping(bytes.clone()).next() == Some(bytes.clone());
+        if is_complete {
+            self.rewritten.remove(bytes);
+        }
+        is_complete
     }
 
     /// Returns the blocks of which `write` leaves nothing as it was.
