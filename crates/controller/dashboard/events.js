@@ -4,7 +4,7 @@ import { badge, diskLink, el, empty, heading, hostLink, pager, picked, prose, sh
 import { get } from "./feeds.js";
 import { moment } from "./format.js";
 
-const EVENTS_SHOWN = 200;
+const EVENTS_SHOWN = 100;
 const TONES = { firing: "bad", down: "bad", failed: "bad", aborted: "warn", cancelled: "warn", completed: "good", resolved: "good", up: "good" };
 
 export async function refreshEvents() {
@@ -12,7 +12,7 @@ export async function refreshEvents() {
   show(
     "events",
     heading("Events", pager("events-before", events[EVENTS_SHOWN - 1]?.at)),
-    events.length ? table(["Time", "Event", "Disk", "Host", ""], events.map(row)) : empty("No event matches."),
+    events.length ? table(["Time", "Event", "Disk", "Host", ""], events.slice(0, EVENTS_SHOWN).map(row)) : empty("No event matches."),
   );
 }
 
