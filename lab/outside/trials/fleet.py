@@ -105,10 +105,10 @@ class Rollout:
         for worker in self.workers.values(): worker.join()
 
     def go_on(self, failed):
-        "Only a fault after a host's patch may have failed it, and so have halted the rollout."
+        "Only a host's own fault after its patch may have failed it, and so have halted the rollout."
         for name in failed:
             backs = [back for patched, _, back in self.patches if patched == name]
-            judge(156, backs and any(node in (name, 'ctl') and at > backs[0] for node, at in list(self.disturbed)), f'{name} has failed for no cause')
+            judge(156, backs and any(node == name and at > backs[0] for node, at in list(self.disturbed)), f'{name} has failed for no cause')
             eventually(lambda name=name: command(f'rollout done {self.id} --host {name}').code == 0)
         judge(156, failed, 'the rollout has halted, and no host has failed'); eventually(lambda: command(f'rollout resume {self.id}').code == 0)
 

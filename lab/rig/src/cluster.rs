@@ -106,6 +106,12 @@ impl Cluster {
             .issue(role, name, None)
     }
 
+    /// See [`Authority::renew_guest`].
+    pub fn renew_guest(&self, disk: &str, seconds: i64) -> Result<PathBuf> {
+        let authority = self.authority.as_ref().context("the cluster is insecure")?;
+        authority.renew_guest(disk, seconds)
+    }
+
     /// Returns `uri` as libnbd needs it in this cluster. Under TLS, that is an `nbds://` URI with a
     /// guest's certificate for `disk`.
     pub fn guest_uri(&self, uri: &str, disk: &str) -> Result<String> {

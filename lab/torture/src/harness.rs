@@ -40,6 +40,8 @@ pub(crate) struct Harness<'a> {
     /// Each host's NBD address.
     pub(crate) hosts: BTreeMap<String, SocketAddr>,
     pub(crate) issuer: Issuer<'a>,
+    /// Issues those again, with a date that no node's clock has reached. There is one only where clocks jump.
+    pub(crate) renewer: Option<Issuer<'a>>,
     pub(crate) history: Mutex<History>,
     pub(crate) phase: Mutex<Phase>,
     /// The disks that are in use now.
@@ -116,7 +118,7 @@ struct AimSlot {
 pub(crate) struct Subject {
     pub(crate) name: String,
     pub(crate) layout: Layout,
-    pub(crate) tls: Option<Arc<ClientConfig>>,
+    pub(crate) tls: Mutex<Option<Arc<ClientConfig>>>,
     /// The number that the next write carries in its data.
     pub(crate) next_stamp: AtomicU32,
     /// Guests hold this for reading while they have requests in flight. Whoever holds it for
@@ -166,6 +168,7 @@ impl<'a> Harness<'a> {
             cli: cli.with_timeout(COMMAND_TIMEOUT),
             hosts,
             issuer,
+            renewer: None,
             history: Mutex::default(),
             phase: Mutex::new(Phase::Working),
             subjects: Mutex::default(),
@@ -177,6 +180,14 @@ impl<'a> Harness<'a> {
             aim_slot: Mutex::default(),
             aim_slot_changed: Condvar::new(),
         }
+    }
+
+    /// Does what a `refusal` of a guest of `disk` advises, if it is for its certificate's date, and returns the new
+    /// certificate. A controller whose clock was ahead takes a name for used until then. Only the first one is renewed.
+    pub(crate) fn heed(&self, disk: &str, refusal: &anyhow::Error) -> Option<Arc<ClientConfig>> {
+        let is_for_date = format!("{refusal:#}").contains("another disk may have been called");
+        let renewed = self.renewer.filter(|_| is_for_date)?(disk).ok()??;
+        crate::nbd::tls_config(&renewed).ok()
     }
 
     pub(crate) fn now(&self) -> Time {

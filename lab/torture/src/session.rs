@@ -83,7 +83,13 @@ impl<'a> Session<'a> {
             .get(host)
             .with_context(|| format!("no address for {host}"))?;
         let span = harness.since(harness.now());
-        let client = Client::connect(address, &name, subject.tls.as_ref(), timeout)
+        let tls = subject.tls.lock().clone();
+        let client = Client::connect(address, &name, tls.as_ref(), timeout)
+            .inspect_err(|refusal| {
+                if let Some(renewed) = harness.heed(&subject.name, refusal) {
+                    *subject.tls.lock() = Some(renewed);
+                }
+            })
             .with_context(|| format!("cannot open {name} on {host}"))?;
         subject.note_socket(client.socket());
         let export = match export {

@@ -6,7 +6,7 @@ use tidewater_rig::{CopyRole, Move};
 
 use super::evacuations::{evacuation_id, has_begun, is_background, was_in_its_standbys_way};
 use super::verdict::{Breach, Findings};
-use crate::history::{Answer, DiskHistory, History, NEVER, SECOND, Seen, Span};
+use crate::history::{Answer, DiskHistory, Fault, FaultKind, History, NEVER, SECOND, Seen, Span};
 use crate::rollouts::history::{Limits, Patch, RolloutHistory};
 
 pub(super) fn check(history: &History, findings: &mut Findings) {
@@ -50,7 +50,8 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
     }
 }
 
-/// Whether a fault can have silenced `host` between its patch and the look at `seen`. Another host's fault cannot.
+/// Whether a fault can have silenced `host` between its patch and the look at `seen`. Another host's fault cannot, nor can
+/// a clock's jump, or a controller or member of etcd that is killed or paused.
 fn may_have_fallen_silent(
     history: &History,
     rollout: &RolloutHistory,
@@ -60,13 +61,18 @@ fn may_have_fallen_silent(
     let is_other_host = |node: &str| {
         node != host && (rollout.sightings[0].value.hosts.iter()).any(|it| it.name == node)
     };
+    let can_silence = |fault: &Fault| match (fault.kind, fault.node.as_deref()) {
+        (FaultKind::ClockJump, _) => false,
+        (FaultKind::Kill | FaultKind::Pause, Some(node)) => node == host,
+        (_, node) => !node.is_some_and(is_other_host),
+    };
     let mut patches = rollout.patches.iter();
     patches.any(|patch| {
         patch.host == host
             && history.faults.iter().any(|fault| {
                 patch.span.end < fault.span.end.min(seen.end)
                     && fault.span.start < seen.end
-                    && !fault.node.as_deref().is_some_and(is_other_host)
+                    && can_silence(fault)
             })
     })
 }

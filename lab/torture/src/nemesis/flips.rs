@@ -173,7 +173,14 @@ impl Nemesis<'_> {
             .map(|it| tls_config(&it))
             .transpose()?;
         let (address, export) = (self.harness.hosts[host], format!("follow/{disk}"));
-        let mut client = Client::connect(address, &export, tls.as_ref(), Duration::from_secs(20))?;
+        let connect = |tls: Option<_>| {
+            Client::connect(address, &export, tls.as_ref(), Duration::from_secs(20))
+        };
+        let mut client =
+            connect(tls).or_else(|refusal| match self.harness.heed(disk, &refusal) {
+                None => Err(refusal),
+                renewed => connect(renewed),
+            })?;
         let header = Header {
             verb: if data.is_empty() {
                 Verb::Read

@@ -111,7 +111,7 @@ fn subject(harness: &Harness, name: String, layout: Layout) -> Result<Subject> {
     Ok(Subject {
         name,
         layout,
-        tls,
+        tls: tls.into(),
         next_stamp: AtomicU32::new(0),
         quiet: RwLock::default(),
         retired: AtomicBool::new(false),
