@@ -108,6 +108,8 @@ pub struct Fleet {
     listened: VecDeque<Range<Seconds>>,
     /// When [`Fleet::notice_pause`] was last called.
     last_awake: Seconds,
+    /// The latest period in which reports arrived with no gap longer than [`HEARING_SECONDS`].
+    hearing: Range<Seconds>,
     /// When this leader learnt of the registry's generation.
     pub generation_since: Seconds,
     /// When a host last proved an upgrade or a revocation that the registry lacked.
@@ -288,6 +290,7 @@ impl Fleet {
             listening_since: 0.0,
             listened: VecDeque::new(),
             last_awake: 0.0,
+            hearing: 0.0..0.0,
             generation_since: 0.0,
             reminded_at: 0.0,
             hosts: HashMap::new(),
@@ -476,9 +479,17 @@ impl Fleet {
                 .is_some_and(|at| now - at < HEARING_SECONDS)
     }
 
+    /// Whether reports have kept arriving for the last [`UP_SECONDS`]. If not, this leader may be the one that is cut off.
+    pub fn has_long_heard_hosts(&self, now: Seconds) -> bool {
+        now - self.hearing.end <= HEARING_SECONDS && now - self.hearing.start >= UP_SECONDS
+    }
+
     /// Applies a report, unless a later one has overtaken it.
     pub fn apply_report(&mut self, catalog: &Catalog, host: &HostName, mut report: Report) {
         let now = self.now();
+        if now - std::mem::replace(&mut self.hearing.end, now) > HEARING_SECONDS {
+            self.hearing.start = now;
+        }
         let measured = self.date(report.echo, now);
         let previous = self.hosts.get(host);
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {

@@ -21,7 +21,9 @@ pub fn draft<'a>(cluster: &Cluster, rollout: Stored<'a>) -> Draft<'a> {
     };
     let silence = |host: &HostName| Silence {
         host: host.clone(),
-        is_certain: cluster.is_known_down(host) && !cluster.fleet.is_still_gathering(cluster.now),
+        is_certain: cluster.is_known_down(host)
+            && cluster.fleet.has_long_heard_hosts(cluster.now)
+            && !cluster.fleet.is_still_gathering(cluster.now),
     };
     let watched =
         (rollout.hosts_in(&[Stage::Done])).take_while(|_| !rollout.entry.state.is_final());

@@ -11,7 +11,8 @@ use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
 
-use super::update::in_sequence;
+use super::stops::next_stop;
+use super::update::{in_sequence, with_last_stop};
 use crate::changes::random_id;
 use crate::checks;
 
@@ -50,9 +51,13 @@ pub fn propose(
 
 pub fn store(cluster: &Cluster, entry: &RolloutEntry, roster: &Roster) -> RegistryUpdate {
     let id = entry.id.as_str();
-    let update = in_sequence(cluster)
-        .replace(id, None, entry)
-        .put(id, roster);
+    // What a silent host remembers of a rollout that has ended must not end this one. While another runs, a new stop
+    // would hide what that one has forgotten.
+    let update = match (cluster.catalog.rollouts.all()).all(|it| it.entry.state.is_final()) {
+        true => with_last_stop(cluster, next_stop(cluster)),
+        false => in_sequence(cluster),
+    };
+    let update = update.replace(id, None, entry).put(id, roster);
     update.note(format!("rollout {id} is to patch {} hosts", roster.0.len()))
 }
 

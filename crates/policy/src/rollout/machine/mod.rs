@@ -58,7 +58,7 @@ pub struct Facts {
 #[derive(Clone, Debug)]
 pub(crate) struct Silence {
     pub host: HostName,
-    /// Whether this leader has listened for long enough to call the host down.
+    /// Whether this leader has heard other hosts for long enough to call this one down.
     pub is_certain: bool,
 }
 
@@ -231,8 +231,8 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// A halted rollout fails no more of them until it is resumed. A leader that is cut off would otherwise cordon
-    /// every host that has been patched.
+    /// A halted rollout fails no more of them until it is resumed. A leader that is cut off from most of the fleet would
+    /// otherwise cordon every host that has been patched.
     fn fail_silent_hosts(&mut self) {
         if matches!(
             self.entry.state,
