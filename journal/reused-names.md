@@ -30,6 +30,8 @@ A disk whose creation has failed counts as deleted. The tombstone cannot tell it
 
 ## What is left
 
-- A certificate that is dated after the deletion, and that no running agent has seen, is [a limit](limits.md#a-postdated-certificate-that-no-agent-has-seen).
-- A disk that version 11 has made says nothing, and its tombstones have no names. Refusing what is older than such a disk would cut rightful guests off in the upgrade.
-- An empty registry knows that it stands in for a lost one only by the disks that it takes in. If there are none, it takes every name for new.
+- A certificate that is dated after the deletion, and that no agent has seen, is [a limit](limits.md#a-postdated-certificate-that-no-agent-has-seen).
+- So is [a disk that version 11 has made](limits.md#a-name-that-was-used-again-before-the-upgrade).
+- An empty registry knows that it stands in for a lost one by the disks that it takes in, or by a host that has another registry's standing. It then stores a tombstone without a name.
+  With neither, [it takes every name for new](limits.md#a-cluster-that-has-lost-everything).
+- A controller whose clock is ahead at a deletion or a cold start has new disks refuse certificates until that time has come. The twin is an old certificate and a right clock, so refusing is the safe answer.

@@ -196,6 +196,7 @@ pub async fn run(
     let standing = Remembered::<Option<Standing>>::load(data.join(STANDING_FILE));
     let cluster_version = standing.borrow().map(|it| it.cluster_version);
     host.context.cluster_version.send_replace(cluster_version);
+    services.spawn(host.context.certificates.keep_stored());
     services.spawn(peer::serve(peer_listener.into(), Arc::clone(&host)));
     services.spawn(host.remote_clients.keep_stored());
     services.spawn(crate::export::remote_clients::free_stranded_clients(

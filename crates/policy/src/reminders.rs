@@ -12,7 +12,7 @@ use tidewater_cluster::{Cluster, clock};
 use tidewater_ownership::HostName;
 use tidewater_version::Version;
 
-use crate::rollout;
+use crate::{disks, rollout};
 
 /// How long a new registry takes the hosts' word for a revocation. It is a judgement of how long they take to report them.
 const NEW_REGISTRY_SECONDS: u64 = 600;
@@ -46,7 +46,7 @@ pub fn is_version_remembered(cluster: &Cluster) -> bool {
         .all(|status| status.standing.map(|it| it.cluster_version) >= version)
 }
 
-/// Returns the update that takes in an upgrade, a stop or a revocation which `report` proves and the registry lacks.
+/// Returns the update that takes in an upgrade, a stop, a revocation or an earlier registry which `report` shows and this one lacks.
 pub fn recall(cluster: &Cluster, host: &HostName, report: &Report) -> Option<RegistryUpdate> {
     let catalog = cluster.catalog;
     let generation = catalog.generation.as_ref()?;
@@ -67,6 +67,14 @@ pub fn recall(cluster: &Cluster, host: &HostName, report: &Report) -> Option<Reg
         }
     }
     if let Some(update) = rollout::recall_stop(cluster, host, report) {
+        return Some(update);
+    }
+    let is_newcomer = !catalog.hosts.contains_key(host) && !catalog.is_removed(host);
+    if is_newcomer
+        && report.standing.is_some()
+        && proven_standing(catalog, host, report).is_none()
+        && let Some(update) = disks::recall_lost_registry(cluster)
+    {
         return Some(update);
     }
     let lost = report.lost_revocation.as_ref()?;

@@ -103,6 +103,9 @@ impl Version {
     /// The first version in which a revocation by name bars that name.
     pub const BARRED_NAMES: Self = Self(12);
 
+    /// The first version in which the registry keeps the time of a host's removal.
+    pub const DATED_REMOVALS: Self = Self(12);
+
     /// The first version in which a host reminds the registry that a running rollout has patched it.
     pub const REMEMBERED_PATCHES: Self = Self(12);
 

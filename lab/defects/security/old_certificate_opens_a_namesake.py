@@ -1,9 +1,11 @@
 """A tenant's disk is deleted, and another tenant gets a disk of the same name. The first one's certificate must not open it.
 
     postdated   That certificate's issuer had a clock that was half an hour ahead. With `unseen`, it has never opened the first disk.
+                With `restarted`, the agents restart after it has.
     forgotten   Between the two disks, the registry is restored from a backup that is older than both.
     lost        The registry is lost with no backup once the second disk exists.
-    upgraded    The previous release deletes the first disk.
+    emptied     It is lost between the two, when there is no disk. With `new`, the hosts are reinstalled too.
+    upgraded    The previous release deletes the first disk. With `early`, it makes the second one too.
     returned    The first disk is forgotten instead, and later gets its name back. Then the second tenant must be refused."""
 import tlsrig
 from tlsrig import *
@@ -20,19 +22,30 @@ def replace_registry(backup=None):
     if backup: tw(f'registry restore {backup} --store {ROOT}/other')
     controller('one', f'{ROOT}/other')
 def is_served(disk): return until(lambda: tw(f'disk show {disk}')['serving'], 30)
+def upgrade():
+    rig.BIN = tlsrig.BIN = BIN; stop(controllers['one']); controller()
+    for name in ('ash', 'birch'): stop(agents[name]); agent(name)
+    assert until(lambda: len(up()) == 2)
 
 if 'upgraded' in sys.argv: rig.BIN = tlsrig.BIN = os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY'])
 start(); tw(f'registry backup {ROOT}/early.json'); tw('disk create db --size 16M --host ash'); first = kept(issue('guest', 'db'), 'first')
 if 'postdated' in sys.argv: postdate(first, 'guest', 'db')
 if 'unseen' not in sys.argv: write('birch', first, b'first')
+if 'restarted' in sys.argv:
+    until(lambda: all(os.path.exists(f'{ROOT}/{name}/certificates.json') for name in agents), 5)
+    for name in ('ash', 'birch'): stop(agents[name])
+    assert until(lambda: not up()); agent('ash'); agent('birch'); assert until(lambda: len(up()) == 2)
 if 'returned' in sys.argv: stop(agents['ash']); replace_registry(); assert until(lambda: 'birch' in up())
 else: tw('disk delete db --force')
 if 'forgotten' in sys.argv: replace_registry(f'{ROOT}/early.json'); assert until(lambda: len(up()) == 2)
-if 'upgraded' in sys.argv:
-    rig.BIN = tlsrig.BIN = BIN; stop(controllers['one']); controller()
-    for name in ('ash', 'birch'): stop(agents[name]); agent(name)
-    assert until(lambda: len(up()) == 2)
+if 'emptied' in sys.argv:
+    assert until(lambda: not items(tw('disk list')) and not os.listdir(f'{ROOT}/ash/copies'))
+    for name in ('ash', 'birch'): stop(agents[name])
+    if 'new' in sys.argv: sp.run(['rm', '-r', f'{ROOT}/ash', f'{ROOT}/birch'], check=True)
+    replace_registry(); agent('ash'); agent('birch'); assert until(lambda: len(up()) == 2)
+if 'upgraded' in sys.argv and 'early' not in sys.argv: upgrade()
 tw('disk create db --size 16M --host birch'); second = kept(issue('guest', 'db'), 'second'); write('birch', second, b'second')
+if 'early' in sys.argv: upgrade()
 if 'lost' in sys.argv: replace_registry(); assert is_served('db')
 
 stranger, rightful, data = first, second, b'second'

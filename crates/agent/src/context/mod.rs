@@ -145,7 +145,7 @@ impl Context {
             handoff_turns: HandoffTurns::default(),
             forwarding: Forwarding::default(),
             guests: Guests::default(),
-            certificates: Default::default(),
+            certificates: certificates::RecentCertificates::load(&config.data),
             guest_waits: guest_waits::GuestWaits::default(),
             has_held_copies_back: false.into(),
             sessions: Sessions::default(),

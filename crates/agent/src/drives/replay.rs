@@ -36,8 +36,9 @@ const ANSWER_TIME: Duration = UNMOUNT_TIME.saturating_add(Duration::from_secs(2)
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// All that an agent keeps directly in the directory of a drive. A draft has the same name with `.new`.
-const OWN_NAMES: [&str; 15] = [
+const OWN_NAMES: [&str; 16] = [
     "arrivals.json",
+    "certificates.json",
     "clients.json",
     "copies",
     "deletions.json",

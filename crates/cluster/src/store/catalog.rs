@@ -553,6 +553,7 @@ impl Catalog {
     pub fn removed_tenure(&self, host: &HostName) -> Option<u64> {
         match self.waivers.get(host)?.value {
             Waiver::RemovedWithTenure(tenure) => Some(tenure),
+            Waiver::RemovedAt { tenure, .. } => tenure,
             Waiver::UntilHeard | Waiver::Removed => None,
         }
     }

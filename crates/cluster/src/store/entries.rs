@@ -148,6 +148,17 @@ impl Tombstone {
         }
     }
 
+    /// Stands for disks of which nothing is known, but that they may have existed until `at`.
+    pub fn of_unknown(at: Timestamp) -> Self {
+        Self {
+            at,
+            name: None,
+            last_owner: (CopyId(0), Epoch::UNINITIALIZED),
+            was_in_doubt: false,
+            next_mark: Ignored,
+        }
+    }
+
     /// Whether the deletion was meant for `copy`. It was not if that copy had taken the disk over, or had been kept,
     /// without the knowledge of a restored registry.
     pub fn covers(&self, copy: &CopyReport) -> bool {
@@ -500,4 +511,9 @@ pub enum Waiver {
     Removed,
     /// Likewise, and the host's directory had this [`HostEntry::tenure`].
     RemovedWithTenure(u64),
+    /// Likewise, at this time.
+    RemovedAt {
+        unix_seconds: u64,
+        tenure: Option<u64>,
+    },
 }

@@ -14,7 +14,7 @@ use tidewater_cluster::store::{HostEntry, RegistryUpdate, Waiver};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, Flaw, flaws};
 use tidewater_ownership::{DiskName, HostName};
 use tidewater_policy::facts::proofs;
-use tidewater_policy::{orders, reminders, roll_call, upgrades};
+use tidewater_policy::{hosts, orders, reminders, roll_call, upgrades};
 use tidewater_version::Version;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa_axum::routes;
@@ -111,7 +111,7 @@ async fn report(
         // The report came back, so the host must be registered first, or its waiver must end.
         let turn = timeout(REGISTRATION_WAIT, controller.registration_permits.acquire()).await;
         let _turn = turn.map_err(|_| ApiError::unavailable("many other hosts are joining"))?;
-        let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
+        let register = |cluster: &Cluster| Ok((register(cluster, &host, &report, &caller)?, ()));
         let registered = controller.decide(&caller.without_request(), register).await;
         if let (Err(_), Some(agent)) = (&registered, &report.agent) {
             let fleet = &mut controller.state.write().fleet;
@@ -188,7 +188,12 @@ async fn parse(controller: &Controller, host: &HostName, body: &[u8]) -> ApiResu
 
 /// Decides the update that registers `host`, or changes its registration. A different agent may
 /// take the name only once the previous one is known to be down.
-fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<RegistryUpdate> {
+fn register(
+    cluster: &Cluster,
+    host: &HostName,
+    report: &Report,
+    caller: &Caller,
+) -> ApiResult<RegistryUpdate> {
     if let Some(forgotten) = reminders::recall(cluster, host, report) {
         return Ok(forgotten);
     }
@@ -265,6 +270,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
             "{host} joins with version {} as {new:?}",
             report.protocol_version
         ));
+    let edit = hosts::revoke_predecessor(cluster, edit, host, report, caller.certificate.as_ref());
     Ok(roll_call::store_arrivals(
         cluster.catalog,
         edit,

@@ -24,6 +24,7 @@ pub(crate) use self::kept::{
     forgotten_standby, has_kept_copy, is_unfinished, keep_unreached_copy, kept_copies, kept_name,
 };
 pub use self::kept::{has_unproven_point, kept_copy};
+pub(crate) use self::name_reuse::recall_lost_registry;
 pub use self::name_reuse::{postdated_serials, revoke_successors};
 pub use self::new_disks::{NewDisk, new_disk, new_record};
 pub(crate) use self::remains::remains;

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::Revocation;
-use tidewater_cluster::store::{RegistryUpdate, Tombstone, revocation_id};
+use tidewater_cluster::store::{Catalog, Generation, RegistryUpdate, Tombstone, revocation_id};
 use tidewater_cluster::{Cluster, clock, own_name};
 use tidewater_ownership::{DiskId, DiskName, DiskRecord};
 use tidewater_transport::{Role, Serial};
@@ -23,16 +23,36 @@ const SKEW_MAX: SignedDuration = SignedDuration::from_hours(1);
 /// The latest time at which a disk that is gone, or is now listed under another name, can have had `name`.
 pub(super) fn freed_at(cluster: &Cluster, name: &DiskName) -> Timestamp {
     let (catalog, now) = (cluster.catalog, Timestamp::now());
-    let forgotten = catalog.generation.as_ref().and_then(|generation| {
-        let first_id = DiskId::from_u128(u128::from(generation.number) << 80);
-        (generation.is_restart || catalog.highest_disk_id(first_id).is_some())
-            .then(|| clock::from_unix_millis(generation.number))
-    });
+    let forgotten = (catalog.generation.as_ref())
+        .filter(|generation| may_have_forgotten(catalog, generation))
+        .map(|generation| clock::from_unix_millis(generation.number));
     let times = former_disks(cluster, name)
         .map(|(_, at)| at)
         .chain(forgotten);
     let plausible = times.map(|at| if at > now + SKEW_MAX { now } else { at });
     plausible.fold(now - Tombstone::KEPT_FOR, Timestamp::max)
+}
+
+/// Whether there are signs of disks from before this `generation`.
+fn may_have_forgotten(catalog: &Catalog, generation: &Generation) -> bool {
+    let first_id = DiskId::from_u128(u128::from(generation.number) << 80);
+    generation.is_restart || catalog.highest_disk_id(first_id).is_some()
+}
+
+/// The update that follows when a host brings the standing of another registry, which may have been lost with all its
+/// tombstones. One without a name stands for those.
+pub(crate) fn recall_lost_registry(cluster: &Cluster) -> Option<RegistryUpdate> {
+    let generation = cluster.catalog.generation.as_ref()?;
+    let at = clock::from_unix_millis(generation.number);
+    if may_have_forgotten(cluster.catalog, generation) || clock::age(at) > Tombstone::KEPT_FOR {
+        return None;
+    }
+    let update = (cluster.new_update()).put(&DiskId::from_u128(0), &Tombstone::of_unknown(at));
+    Some(
+        update.note(
+            "a host has known another registry, whose disks may have had any name".to_owned(),
+        ),
+    )
 }
 
 /// The disks that may have had `name` and have it no more, each with the latest time at which it can have lost it.

@@ -59,7 +59,7 @@ impl RevokeArguments {
             text +=
                 " If a member of etcd showed such a certificate, it has been removed from etcd.";
         }
-        if *role == Role::Controller && revocation.serials.is_empty() {
+        if *role == Role::Controller && request.every_certificate && directory.is_none() {
             text += " etcd still admits one from another authority or an earlier release, until you give its \
                      --certificate or --authority.";
         }

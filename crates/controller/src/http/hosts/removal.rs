@@ -7,7 +7,7 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::Host;
-use tidewater_cluster::store::{HighWaterMarksEntry, HostEntry, RegistryUpdate, Waiver};
+use tidewater_cluster::store::{HighWaterMarksEntry, HostEntry, RegistryUpdate};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskRecord, HostName};
 use tidewater_policy::{checks, hosts, views};
@@ -66,7 +66,7 @@ async fn remove_host(
                 "copies keep being placed on {host}"
             )));
         }
-        let waiver = (entry.tenure).map_or(Waiver::Removed, Waiver::RemovedWithTenure);
+        let waiver = hosts::removal_waiver(cluster, entry);
         let edit = cluster
             .new_update()
             .expect(&host, Some(entry))
