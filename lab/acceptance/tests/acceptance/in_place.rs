@@ -146,6 +146,8 @@ fn a_guest_waits_while_its_file_is_copied_and_then_goes_on() -> Result<()> {
     ] {
         run_scenario(three_old_hosts()?, |cluster| {
             let (path, guest) = import_in_place(cluster)?;
+            let other_name = path.with_file_name("link.raw");
+            fs::hard_link(&path, &other_name)?;
             standby.map(|flags| protect(cluster, flags)).transpose()?;
             let (ash, uri) = (cluster.node("ash"), cluster.node(host).follow_uri("db"));
             let mut writing = guest.start_reconnecting(&uri, Pattern::Overlapping)?;
@@ -153,7 +155,7 @@ fn a_guest_waits_while_its_file_is_copied_and_then_goes_on() -> Result<()> {
             upgrade_ash_until(cluster, "while-migrating")?;
             await_alert(cluster, "image_in_place", "is being copied now")?;
             ensure!(write_with_qemu(&path).is_err(), "the file is not locked");
-            let refusal = cluster.refusal(&import("twin", &path, "ash"))?;
+            let refusal = cluster.refusal(&import("twin", &other_name, "ash"))?;
             ensure!(refusal.contains("a copy of disk db"), "{refusal}");
             let refusal = cluster.refusal(&import("twin", &path, "birch"))?;
             ensure!(refusal.contains("in use"), "{refusal}");
@@ -171,7 +173,12 @@ fn a_guest_waits_while_its_file_is_copied_and_then_goes_on() -> Result<()> {
             if standby.is_some() {
                 ensure_standby_is_equal(cluster)?;
             }
-            ash.restart()?;
+            ash.kill();
+            // The registry has heard of it too.
+            cluster.node("controller-0").restart()?;
+            let shown = wait_for("the disk", TIMEOUT, || cluster.image("db", "ash"))?;
+            assert_ne!(shown, path);
+            ash.start()?;
             cluster.ensure_owner("db", "ash", &guest)?;
             await_no_alerts(cluster)
         })?;
