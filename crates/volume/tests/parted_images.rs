@@ -69,7 +69,7 @@ impl Files {
 
 fn open(directory: Arc<LocalDirectory>) -> std::io::Result<Volume> {
     let name = common::identity().image;
-    Volume::open_imported(directory, &name, &Arc::default(), 0).map(Option::unwrap)
+    Volume::open_imported(directory, &name, &Arc::default(), 0, false).map(Option::unwrap)
 }
 
 fn win(volume: &Volume, validity: Validity) {
@@ -410,7 +410,8 @@ fn an_imported_file_is_never_opened_for_use() {
     let directory = || Arc::new(LocalDirectory(files.directory.clone()));
     Volume::open(directory()).unwrap_err();
     let name = common::identity().image;
-    let refusal = Volume::open_imported(directory(), &name, &Arc::default(), 1 << 60).unwrap_err();
+    let refusal =
+        Volume::open_imported(directory(), &name, &Arc::default(), 1 << 60, false).unwrap_err();
     assert_eq!(refusal.kind(), std::io::ErrorKind::StorageFull);
     assert!(refusal.to_string().contains("db.raw"), "{refusal}");
 

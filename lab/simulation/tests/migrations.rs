@@ -3,11 +3,12 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Validity};
-use tidewater_simulation::{Disk, Fault, new_identity, seeds};
-use tidewater_volume::storage::Directory;
-use tidewater_volume::{Identity, Volume, WriteOp};
+use tidewater_simulation::{BadSector, Disk, Fault, new_identity, seeds};
+use tidewater_volume::storage::{Directory, block_on};
+use tidewater_volume::{BlockRange, Identity, Volume, WriteOp};
 
 const BLOCKS: usize = 24;
 const FILE: &str = "/images/db.raw";
@@ -81,7 +82,7 @@ fn create_in_place() -> (Disk, Arc<Volume>) {
 
 fn open(disk: &Disk) -> io::Result<Arc<Volume>> {
     let name = new_identity(CopyId(1)).image;
-    let volume = Volume::open_imported(Arc::new(disk.clone()), &name, &Arc::default(), 0)?;
+    let volume = Volume::open_imported(Arc::new(disk.clone()), &name, &Arc::default(), 0, true)?;
     Ok(Arc::new(volume.unwrap()))
 }
 
@@ -160,4 +161,35 @@ fn a_migration_on_an_old_kernel_reports_a_loss_once() {
 
     volume.close().unwrap();
     assert!(!open(&disk).unwrap().lost_writes());
+}
+
+#[test]
+fn a_bad_sector_is_given_up_only_by_a_disks_only_copy_and_costs_no_other_block() {
+    seeds(0..100, || {
+        let (disk, volume) = create_in_place();
+        if fastrand::bool() {
+            volume.track(|_| Ok(())).unwrap();
+        }
+        let (offset, data) = (0, vec![7; BLOCKS * 4096].into());
+        (volume.write_blocking(&WriteOp::Data { offset, data })).unwrap();
+        volume.close().unwrap();
+        disk.set_unreadable_time(Duration::ZERO);
+        disk.spoil(Path::new(FILE), 1, BadSector::Unreadable);
+        let name = new_identity(CopyId(1)).image;
+        Volume::open_imported(Arc::new(disk.clone()), &name, &Arc::default(), 0, false)
+            .unwrap_err();
+
+        let fault = fastrand::choice([Fault::Kill, Fault::PowerCut]).unwrap();
+        disk.arm(fault, fastrand::u32(..1500));
+        open(&disk).ok();
+        crash(&disk);
+        let volume = open(&disk).unwrap();
+        assert!(!volume.identity().is_in_place());
+        for block in 0..BLOCKS as u64 {
+            let read = block_on(volume.read(block * 4096..(block + 1) * 4096));
+            let expected = Some(&[7; 4096][..]).filter(|_| block != 1);
+            assert_eq!(read.ok().as_deref(), expected);
+        }
+        assert_eq!(volume.unreadable().get(), [BlockRange::single(1)]);
+    });
 }

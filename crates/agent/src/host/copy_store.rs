@@ -112,12 +112,15 @@ impl CopyStore {
         }
     }
 
-    /// Opens a copy. Returns `None` if it does not exist, or its creation never finished.
-    pub(crate) fn open(&self, copy: CopyId) -> io::Result<Option<Volume>> {
+    /// Opens a copy. Returns `None` if it does not exist, or its creation never finished. It `is_only_copy` if it is
+    /// known to own a disk that has no standby.
+    pub(crate) fn open(&self, copy: CopyId, is_only_copy: bool) -> io::Result<Option<Volume>> {
         tidewater_volume::crash::point("copy-before-open");
         let directory = self.drive.with_reserve(self.path(copy));
         let volume = match Volume::identify(&*directory) {
-            Ok(Some(it)) if it.is_in_place() => self.open_imported(directory, &it.image)?,
+            Ok(Some(it)) if it.is_in_place() => {
+                self.open_imported(directory, &it.image, is_only_copy)?
+            }
             _ => Volume::open(directory)?,
         };
         if volume.is_none() {

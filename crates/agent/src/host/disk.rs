@@ -288,7 +288,9 @@ impl Disk {
 
     /// Opens a copy on whichever drive it is. Returns `None` if no attached drive has it.
     pub(super) async fn open(&self, id: CopyId) -> Result<Option<Stored>, StoreError> {
-        Box::pin(super::relocation::open(&self.context, id)).await
+        let is_only_copy = (self.record_cache.record())
+            .is_some_and(|it| it.role(id) == Some(Role::Owner) && it.standby.is_none());
+        Box::pin(super::relocation::open(&self.context, id, is_only_copy)).await
     }
 
     async fn close_those_on_retired_drives(&self) {

@@ -25,13 +25,15 @@ impl CopyStore {
         &self,
         directory: Arc<dyn Directory>,
         file: &Path,
+        is_only_copy: bool,
     ) -> io::Result<Option<Volume>> {
         let Self { context, drive } = self;
         let bytes = fs::metadata(file).map_or(0, |it| it.blocks() * 512);
         let queue = &context.drives.share_of(drive.device, &context.config).queue;
         let spare_bytes = drive.space().capacity_bytes / SPARE_DIVISOR
             + drive.imported_bytes.fetch_add(bytes, SeqCst);
-        let opened = Volume::open_imported(directory, Path::new(IMAGE_FILE), queue, spare_bytes);
+        let name = Path::new(IMAGE_FILE);
+        let opened = Volume::open_imported(directory, name, queue, spare_bytes, is_only_copy);
         drive.imported_bytes.fetch_sub(bytes, SeqCst);
         opened
     }

@@ -282,6 +282,7 @@ fn has_file(drive: &Drive, copy: CopyId, name: impl AsRef<Path>) -> io::Result<b
 pub(super) async fn open(
     context: &Arc<Context>,
     copy: CopyId,
+    is_only_copy: bool,
 ) -> Result<Option<Stored>, StoreError> {
     let shared = Arc::clone(context);
     let drive = match unblock(move || settle(&shared, copy)).await? {
@@ -311,7 +312,7 @@ pub(super) async fn open(
     };
     let Some(drive) = drive else { return Ok(None) };
     let store = CopyStore::new(context, &drive);
-    let volume = unblock(move || store.open(copy)).await?;
+    let volume = unblock(move || store.open(copy, is_only_copy)).await?;
     Ok(volume.map(|volume| Stored { volume, drive }))
 }
 
@@ -330,7 +331,7 @@ async fn open_arrived(new: CopyStore, copy: CopyId) -> io::Result<Volume> {
         let volume = store
             .drive
             .holds(copy)
-            .then(|| store.open(copy))
+            .then(|| store.open(copy, false))
             .transpose()?;
         volume.flatten().ok_or(io::ErrorKind::NotFound.into())
     }));

@@ -19,7 +19,7 @@ use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
 use crate::image::sync_counter;
 use crate::state::{Checkpoint, IDENTITY_FILE, Identity, State};
-use crate::storage::{Directory, File, Slot, is_corrupt};
+use crate::storage::{Directory, File, Slot, is_corrupt, is_media_error};
 use crate::volume::migration::DRAFT_FILE;
 use crate::volume::{Migration, Volume};
 
@@ -73,18 +73,26 @@ impl Identity {
 
 impl Volume {
     /// Like [`Volume::open`], but first gives a live copy that is in place an image of its own, called `name`. The copying
-    /// gives way to the guests of `drive`, and fails if it would leave less than `spare_bytes` free.
+    /// gives way to the guests of `drive`, and fails if it would leave less than `spare_bytes` free. It also fails at a bad
+    /// sector, unless this `is_only_copy` of its disk. That sector is then marked as lost, so that all others can be served.
     pub fn open_imported(
         directory: Arc<dyn Directory>,
         name: &Path,
         drive: &Arc<DriveQueue>,
         spare_bytes: u64,
+        is_only_copy: bool,
     ) -> io::Result<Option<Self>> {
         match Self::open_as_it_is(Arc::clone(&directory))? {
             Some(volume) if volume.needs_own_image() => {
                 let file = volume.identity().image.clone();
                 let failed = |cause| VolumeError::NoOwnImage { file, cause };
-                copy_out(Arc::new(volume), name, drive, spare_bytes).map_err(failed)?;
+                match copy_out(Arc::new(volume), name, drive, spare_bytes) {
+                    Err(error) if is_only_copy && is_media_error(&error) => {
+                        copy_around_bad_sectors(&directory, name, drive, spare_bytes)
+                    }
+                    copied => copied,
+                }
+                .map_err(failed)?;
                 Self::open(directory)
             }
             found => Ok(found),
@@ -143,6 +151,29 @@ fn copy_out(
     migration.vouch_for(&identity);
     tracing::info!(disk = %identity.name, file = %file.display(), "the copy has an image of its own, and no longer needs its imported file");
     Ok(())
+}
+
+/// Like [`copy_out`], for a file with bad sectors. Only an open copy can list those, and wait until they have lasted. So one
+/// round does that first, and its draft is dropped.
+fn copy_around_bad_sectors(
+    directory: &Arc<dyn Directory>,
+    name: &Path,
+    drive: &Arc<DriveQueue>,
+    spare_bytes: u64,
+) -> io::Result<()> {
+    let reopened = Volume::open_as_it_is(Arc::clone(directory))?;
+    let Some(volume) = reopened.filter(Volume::needs_own_image).map(Arc::new) else {
+        return Ok(());
+    };
+    volume.unreadable().allow_giving_up(true);
+    let listed = Migration::begin(&volume, directory, drive, spare_bytes).and_then(|mut round| {
+        while !round.step()? {}
+        Ok(())
+    });
+    match listed {
+        Ok(()) => copy_out(volume, name, drive, spare_bytes),
+        Err(error) => volume.close().and(Err(error)),
+    }
 }
 
 /// Removes the files that nothing reads any more.
