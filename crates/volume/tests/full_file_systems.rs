@@ -12,7 +12,8 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tidewater_ownership::{DurableEpochs, Epoch, Provisioning};
 use tidewater_volume::storage::{
-    Directory, LocalDirectory, Reserve, WithReserve, cache_under, is_out_of_space,
+    Directory, LocalDirectory, Operation, Reserve, WithReserve, block_on, cache_under,
+    is_out_of_space,
 };
 use tidewater_volume::{Migration, Staged, Volume, WriteOp};
 
@@ -434,6 +435,29 @@ fn a_failed_flush_undoes_only_the_unsynced_writes_to_holes() {
         assert_eq!(is_thick, steps.ends_with("thick"), "{steps}");
         Volume::erase_identity(&*drive.directory()).unwrap();
     }
+}
+
+/// A crash may undo the allocation of blocks as well as the writes to them, and another program may then fill the drive.
+#[test]
+fn undoing_writes_whose_blocks_were_lost_needs_no_space() {
+    let Some(drive) = Drive::new("mkfs.ext4", 64) else {
+        return;
+    };
+    let file = drive.directory().create(Path::new("image")).unwrap();
+    file.set_length(8 * MIB).unwrap();
+    file.watch_new_blocks(None).unwrap();
+    file.allocate(0..8 * MIB).unwrap();
+    for offset in (0..4).map(|at| at * 2 * MIB) {
+        let write = Operation::write(offset, vec![7; 2 << 20].into());
+        block_on(Arc::clone(&file).submit(write)).unwrap();
+    }
+    drive.run("fallocate --punch-hole --offset 1M --length 6M image && sync -f .");
+    drive.fill();
+
+    file.undo_new_blocks().unwrap();
+
+    drive.run("cmp --bytes 8M image /dev/zero");
+    assert_eq!(file.allocated_bytes().unwrap() / MIB, 2);
 }
 
 /// Makes a thick owner of 8 MiB, with data in its first half.

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use rustix::fs::FallocateFlags;
+use tidewater_bitmap::RangeSet;
 
 use super::LocalFile;
 use crate::error::VolumeError;
@@ -268,7 +269,7 @@ impl LocalFile {
         for (bytes, former) in parts {
             match former {
                 Former::Hole => self.zero_locked(bytes, FallocateFlags::PUNCH_HOLE)?,
-                Former::Unwritten => self.zero_locked(bytes, FallocateFlags::ZERO_RANGE)?,
+                Former::Unwritten => self.unwrite(bytes)?,
                 Former::Shared(mut data) => {
                     let inside = length.saturating_sub(bytes.start);
                     data.truncate(usize::try_from(inside).unwrap_or(usize::MAX));
@@ -277,6 +278,18 @@ impl LocalFile {
             }
         }
         Ok(())
+    }
+
+    /// Makes `bytes` read as zeroes, and keeps the blocks that they have. A crash may have undone their allocation, and
+    /// a full drive could not give them new ones.
+    fn unwrite(&self, bytes: ByteRange) -> io::Result<()> {
+        let mut allocated = RangeSet::from_iter([bytes.clone()]);
+        for (part, lack) in extent_map::without_own_data(&self.plain, &bytes)? {
+            if matches!(lack, Lack::Hole) {
+                allocated.remove(part);
+            }
+        }
+        (allocated.iter()).try_for_each(|part| self.zero_locked(part, FallocateFlags::ZERO_RANGE))
     }
 }
 
