@@ -1,4 +1,5 @@
-//! An image that is in place becomes the copy's own as the copy is opened, with a fault at any operation.
+//! An image that is in place becomes the copy's own as the copy is opened, with a fault at any operation. A copy
+//! that serves gets a new image on another drive.
 
 use std::io;
 use std::path::Path;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Validity};
 use tidewater_simulation::{BadSector, Disk, Fault, new_identity, seeds};
 use tidewater_volume::storage::{Directory, block_on};
-use tidewater_volume::{BlockRange, Identity, Volume, WriteOp};
+use tidewater_volume::{BlockRange, Identity, Migration, Volume, WriteOp};
 
 const BLOCKS: usize = 24;
 const FILE: &str = "/images/db.raw";
@@ -191,5 +192,45 @@ fn a_bad_sector_is_given_up_only_by_a_disks_only_copy_and_costs_no_other_block()
             assert_eq!(read.ok().as_deref(), expected);
         }
         assert_eq!(volume.unreadable().get(), [BlockRange::single(1)]);
+    });
+}
+
+/// A copy moves to another drive while it serves, so each round must hear of the writes and trims of the one before.
+#[test]
+fn a_migration_to_another_drive_misses_nothing_that_its_guest_does_meanwhile() {
+    seeds(0..200, || {
+        let (identity, size_bytes) = (new_identity(CopyId(1)), BLOCKS as u64 * 4096);
+        let volume = Volume::create(Arc::new(Disk::default()), &identity, size_bytes);
+        let volume = Arc::new(volume.unwrap());
+        win_next_epoch(&volume);
+        let mut guest = Guest(std::array::from_fn(|_| vec![0]));
+        if fastrand::bool() {
+            volume.track(|_| Ok(())).unwrap();
+        }
+        (0..24).for_each(|_| guest.write(&volume).unwrap());
+        let target = Disk::default();
+        let directory: Arc<dyn Directory> = Arc::new(target.clone());
+        let mut migration = Migration::begin(&volume, &directory, &Arc::default(), 0).unwrap();
+        for _ in 0..fastrand::u8(..40) {
+            match fastrand::u8(..4) {
+                0 => migration.step().map(drop),
+                _ => guest.write(&volume),
+            }
+            .unwrap();
+        }
+        volume.close().unwrap();
+        guest.note_flush();
+        migration.finish_image(&identity.image).unwrap();
+        target.sync().unwrap();
+        target.crash(Fault::PowerCut);
+        target.restart();
+
+        let image = target.open(&identity.image).unwrap().unwrap();
+        for (values, offset) in guest.0.iter().zip((0..).step_by(4096)) {
+            let mut data = [0; 4096];
+            image.read_at(&mut data, offset).unwrap();
+            let is_known = data.iter().all(|byte| values.contains(byte));
+            assert!(is_known, "a migration keeps every flushed write");
+        }
     });
 }
