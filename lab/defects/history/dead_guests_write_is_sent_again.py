@@ -1,6 +1,7 @@
 """A sequel to the story `hosts` in dead_guests_write_lands_late.py. A guest on birch writes to a plain export, and the connection to the owner breaks
 three times while that write is on its way. The guest then vanishes, its successor on ash writes and flushes, and birch sends the write a fourth time.
 NBD has run out of ways to probe the guest by then. With `control`, the connection breaks only once.
+The owner sees each break, and the successor has left by the end, so the rule of one writing address protects nothing here.
 
 With `four` or `five`, it breaks up to that often, which is sure to use up the probes. The agent may then disconnect the guest instead. With `echo` as well, the network delivers a late duplicate
 of the guest's last empty segment, which passes for the answer to a keepalive. One duplicate is
@@ -17,7 +18,7 @@ def carry(source, sink):
         while data := source.recv(1 << 20):
             if b'late' * 16 in data and not flowing.is_set():
                 breaks.append(1)
-                if len(breaks) == (1 if 'control' in sys.argv else 5 if 'five' in sys.argv else 4 if 'four' in sys.argv else 3): is_last.set(); flowing.wait()
+                if len(breaks) == (1 if 'control' in sys.argv else 5 if 'five' in sys.argv else 4 if 'four' in sys.argv else 3): is_last.set()
                 break
             sink.sendall(data)
     except OSError: pass
@@ -55,7 +56,7 @@ guest.running['guest'] = sp.Popen(['nsenter', '--net=/run/netns/guest', sys.exec
 assert until(lambda: is_last.is_set() or len(breaks) >= 3 and guest.running['guest'].poll() is not None, 30); print('breaks:', len(breaks))
 sh('ip link set vguest down'); guest.kill()
 successor = ash.connect('follow/db'); assert finish(successor, send(successor, NEW, 0), 30); successor.flush()
-flowing.set()
+successor.shutdown(); flowing.set()
 if 'echo' in sys.argv: echo()
 time.sleep(8)
-verdict(successor.pread(512, 0)[0] != NEW, "a dead guest's write was sent again, and landed over its successor's flushed write", 'no late write landed')
+verdict(ash.connect('follow/db').pread(512, 0)[0] != NEW, "a dead guest's write was sent again, and landed over its successor's flushed write", 'no late write landed')
