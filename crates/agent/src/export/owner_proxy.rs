@@ -13,13 +13,16 @@
 //! A guest must not depend on a controller for its next request. So it has a route even while it is idle,
 //! and a former owner both ends its sessions and says where the disk has gone.
 
+use std::io;
+use std::net::Shutdown;
 use std::ops::Deref;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Once, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{
@@ -33,7 +36,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::connections::{Client as Guest, Group};
 use super::own_copy::OwnCopy;
-use super::second_writers::{Answer, Seat};
+use super::second_writers::{Answer, SILENCE_MAX, Seat};
 use super::silence::{Outstanding, SocketWatch};
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::copy::LocalCopy;
@@ -141,6 +144,7 @@ struct Remote {
     owner: CopyId,
     session_number: u64,
     client: Client,
+    socket: Arc<OwnedFd>,
     pacer: Pacer,
     /// When the last reply to a guest's request came.
     heard_at: Mutex<Instant>,
@@ -543,7 +547,7 @@ impl OwnerProxy {
                 return None;
             }
         }
-        let socket = connection.as_fd().try_clone_to_owned().ok()?;
+        let socket = Arc::new(connection.as_fd().try_clone_to_owned().ok()?);
         let abandoned = CancellationToken::new();
         tokio::spawn(abandon_when(
             context.security.revoked(connection.peer()),
@@ -558,11 +562,28 @@ impl OwnerProxy {
             heard_at: Instant::now().into(),
             is_known: false.into(),
             has_refused: false.into(),
-            watch: SocketWatch::new(socket).into(),
+            watch: SocketWatch::new(Arc::clone(&socket)).into(),
+            socket,
             _watcher: abandoned.clone().drop_guard(),
             abandoned,
         };
         Some((Route::Remote(Box::new(remote), no_loss_since), stamp))
+    }
+
+    /// Waits until `guest` has shown that it was alive after `since`. One that stays silent loses its place as the disk's
+    /// writer. The owner sees only this agent, and would keep a dead guest's successor waiting until TCP gives up.
+    async fn await_sign_of_life(&self, guest: &Guest, since: ConnectionNumber) -> io::Result<()> {
+        let mut proved = std::pin::pin!(guest.outlive(since));
+        if let Ok(outcome) = timeout(SILENCE_MAX, &mut proved).await {
+            return outcome;
+        }
+        if self.has_written.swap(false, Ordering::Relaxed)
+            && let Some(Route::Remote(remote, _)) = self.route.lock().as_deref()
+        {
+            // The place ends with the session, and the next one does not claim it.
+            SockRef::from(&remote.socket).shutdown(Shutdown::Both).ok();
+        }
+        proved.await
     }
 
     fn address_of(&self, owner: &Redirect) -> Option<String> {
@@ -691,7 +712,8 @@ impl BlockDevice for OwnerProxy {
                 && route.is_some()
                 && !guest.is_alive_after(routed_at)
             {
-                let proved = self.hung_up.run_until_cancelled(guest.outlive(routed_at));
+                let proved = self.await_sign_of_life(guest, routed_at);
+                let proved = self.hung_up.run_until_cancelled(proved);
                 Box::pin(proved)
                     .await
                     .and_then(Result::ok)

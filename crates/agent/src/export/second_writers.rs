@@ -35,7 +35,7 @@ const ASK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A writer's connection ends if another client is waiting, and the machine at its other end has answered nothing for
 /// this long. It is the time that a client has for any other sign of life.
-const SILENCE_MAX: Duration = Duration::from_secs(5);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
 
 /// Who writes through one disk's plain exports.
 #[derive(Debug, Default)]

@@ -5,6 +5,7 @@
 
 use std::future::pending;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -43,7 +44,7 @@ pub(super) struct Counted<'a>(&'a Outstanding, u64);
 
 /// Watches the socket of one connection to an owner.
 #[derive(Debug)]
-pub(super) struct SocketWatch(OwnedFd);
+pub(super) struct SocketWatch(Arc<OwnedFd>);
 
 impl Outstanding {
     pub(super) fn add(&self, request: &Request) -> Counted<'_> {
@@ -71,7 +72,7 @@ impl Drop for Counted<'_> {
 }
 
 impl SocketWatch {
-    pub(super) fn new(socket: OwnedFd) -> Self {
+    pub(super) fn new(socket: Arc<OwnedFd>) -> Self {
         Self(socket)
     }
 

@@ -191,10 +191,20 @@ fn a_new_reader_does_not_turn_the_refusals_of_plain_writes_into_other_errors() -
     })
 }
 
-/// The old guest's machine vanishes, so its agent on birch sees no close.
 #[test]
 fn a_late_write_through_a_plain_export_does_not_land_over_a_successor_on_another_host() -> Result<()>
 {
+    follow_a_vanished_guest(false)
+}
+
+#[test]
+fn an_agent_does_not_keep_the_place_of_a_vanished_writer_from_its_successor() -> Result<()> {
+    follow_a_vanished_guest(true)
+}
+
+/// The old guest's machine vanishes, so its agent on birch sees no close. That agent reaches the owner again after the
+/// successor's write, or before it if the path `heals_first`.
+fn follow_a_vanished_guest(heals_first: bool) -> Result<()> {
     if !have_root() {
         return Ok(());
     }
@@ -217,10 +227,17 @@ fn a_late_write_through_a_plain_export_does_not_land_over_a_successor_on_another
         drop((old, runtime));
 
         let successor = Connection::open(&cluster.node("ash").follow_uri("db"))?;
+        let [ash, birch] = ["ash", "birch"].map(|host| cluster.node(host).place());
+        let heal = || cluster.network().unblock(&[birch], &[ash]);
+        if heals_first {
+            successor.read(0, 512)?;
+            heal()?;
+        }
         successor.write(0, &NEW)?;
         successor.execute(Request::Flush)?;
-        let [ash, birch] = ["ash", "birch"].map(|host| cluster.node(host).place());
-        cluster.network().unblock(&[birch], &[ash])?;
+        if !heals_first {
+            heal()?;
+        }
         // This read waits until the late write has ended on birch, one way or the other.
         ensure!(
             Connection::open(&uri)?.read(0, 512)? == NEW[..],
