@@ -2,6 +2,7 @@
 from common import *
 use('volume')
 import drive, glob, rig, units
+from hidden_damage import damage_unnoticed
 from rig import ROOT, agents, tw, uri
 
 command = commander(rig.BIN, rig.ENV)
@@ -43,17 +44,17 @@ def flush_fails(disk):
     end(disk, quiet); end(noisy.name, noisy); systemd.replayer.kill(); systemd.replayer.wait(); kill(host); drive.drives.remove(device); device.remove(); os.remove(device.backing)
 
 def standby_is_damaged(disk):
-    "The guest keeps rewriting the first sector of the damaged block, which mends nothing."
+    "The guest keeps rewriting the first sector of the damaged block, which mends nothing. The damage keeps the block's checksum."
     guest, block = busy(disk, 'ash', 'birch --sync'), draw.randrange(4, SECTORS // 8)
     judge(53, command(f'disk verify {disk}').code == 0, 'sound copies of a busy disk differ')
-    path, garbage = next(copy['path'] for copy in show(disk)['copies'] if copy['host'] == 'birch'), draw.randbytes(2048)
+    path = next(copy['path'] for copy in show(disk)['copies'] if copy['host'] == 'birch')
     guest.pick, guest.flush_share = lambda: range(FIRST, FIRST + 8), 0.5; time.sleep(3)
     def image():
         with open(path, 'rb') as file: return file.read()
     def is_folded(): return not guest.ledger.wrong(image()[block * 4096:][:4096], block * 8)
     if not is_folded(): restart('birch'); eventually(lambda: show(disk)['standby']['state'] == 'current')
     if not eventually(is_folded, 15): return end(disk, guest)  # The journal still hides this block of the image.
-    with open(path, 'r+b') as file: file.seek(block * 4096 + 2048); file.write(garbage); file.flush(); os.fsync(file.fileno())
+    damage_unnoticed(path, block * 4096 + 2048); garbage = image()[block * 4096 + 2048:][:2048]
     def is_damaged():
         with contextlib.suppress(Failed): return Nbd(uri('birch', disk)).request('read', block * 8 + 4, count=4) == garbage
     if not is_damaged(): return end(disk, guest)
