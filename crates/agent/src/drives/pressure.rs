@@ -72,10 +72,13 @@ impl Pressure {
         self.has_stale_copies.load(Ordering::Relaxed)
     }
 
-    /// The free space that is wanted at `now`.
+    /// The free space that is wanted at `now`. While writes would fail at once, the last wish stands, so that a stale copy
+    /// goes as soon as it may, and not only after a further write has failed.
     pub(crate) fn wanted_bytes(&self, now: Instant) -> Option<u64> {
-        let wish = self.state.lock().wish;
-        wish.and_then(|(bytes, at)| (now < at + WISH_TIME).then_some(bytes))
+        let State { wish, refusals, .. } = *self.state.lock();
+        let fails_at_once = refusals
+            .is_some_and(|(first, last)| last >= first + PATIENCE && now < last + CALM_AFTER);
+        wish.and_then(|(bytes, at)| (fails_at_once || now < at + WISH_TIME).then_some(bytes))
     }
 
     /// Asks for `free_bytes` in all, and returns whether that is more than before.
@@ -218,6 +221,21 @@ mod tests {
         pressure.set_stale(CopyId(2), true);
         assert!(pressure.note_refusal(start + 2 * PATIENCE));
         assert!(pressure.note_refusal(start + 2 * PATIENCE + CALM_AFTER));
+    }
+
+    #[test]
+    fn a_wish_stands_for_as_long_as_writes_would_fail_at_once() {
+        let (pressure, start) = (Pressure::default(), Instant::now());
+        pressure.set_stale(CopyId(1), true);
+        pressure.want(9, start);
+        assert!(pressure.note_refusal(start));
+        let end = start + PATIENCE;
+        assert_eq!(pressure.wanted_bytes(end), None);
+        assert!(!pressure.note_refusal(end));
+        assert_eq!(pressure.wanted_bytes(end + CALM_AFTER / 2), Some(9));
+        assert_eq!(pressure.wanted_bytes(end + CALM_AFTER), None);
+        pressure.set_stale(CopyId(1), false);
+        assert_eq!(pressure.wanted_bytes(end), None);
     }
 
     #[test]
