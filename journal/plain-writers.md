@@ -22,6 +22,7 @@ Only the last was built. The others were judged from the code.
 
 `ownership/plain_writer.rs` has it, and `ownership/tests/plain_writer.rs` tries every history of six steps with two clients, broken sessions and handoffs.
 The owner counts the writer's writes. A waiting write goes ahead only if that count and the epoch are as it first found them, and fails otherwise, so it never lands over a later one.
+The count begins at random, and a write gets one turn only, since [it could land late otherwise](bugs/waiting-write-lands-late.md). A handoff [waits a moment for such a write](bugs/handoff-fails-the-write-of-a-migrated-guest.md).
 
 A second client's first request makes the first client's agent [open a new session](newcomers.md). So a place that ended with its session would be free at just the wrong moment, and it is kept for 3 s instead.
 A handoff's destination is told of the writer before the gate closes. Without that, the model finds two writers in three steps.

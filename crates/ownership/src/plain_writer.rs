@@ -75,6 +75,15 @@ struct Place {
 }
 
 impl PlainWriter {
+    /// Begins the count of writes at `writes`. An agent that has just started may still name its former epoch, so its
+    /// count must not be one that its predecessor has given out.
+    pub fn counting_from(writes: u64) -> Self {
+        Self {
+            place: None,
+            writes,
+        }
+    }
+
     fn place(&mut self, now: Instant) -> Option<&mut Place> {
         (self.place).take_if(|it| {
             *it.kept_until.get_or_insert(now + WRITER_LINGER) <= now && it.connections == 0

@@ -37,12 +37,27 @@ const ASK_INTERVAL: Duration = Duration::from_millis(250);
 /// this long. It is the time that a client has for any other sign of life.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
 
+/// A client no longer counts as waiting once it has not asked for this long. It is a judgement.
+const WAITER_SILENCE_MAX: Duration = Duration::from_secs(2);
+
 /// Who writes through one disk's plain exports.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Writers {
     rule: PlainWriter,
     /// The sockets of the writer's connections, until another client has come.
     unwatched: Vec<Weak<OwnedFd>>,
+    /// When a client was last told to wait, unless the place has changed hands since.
+    waiter_seen_at: Option<Instant>,
+}
+
+impl Default for Writers {
+    fn default() -> Self {
+        Self {
+            rule: PlainWriter::counting_from(fastrand::u64(..u64::MAX / 2)),
+            unwatched: Vec::new(),
+            waiter_seen_at: None,
+        }
+    }
 }
 
 impl Writers {
@@ -110,9 +125,10 @@ impl Seat {
     /// Takes the right to write, unless another address has it. A client that has written does so on each new route.
     pub(crate) fn join(&self) -> bool {
         let writers = &mut *self.group.writers.lock();
-        if !self.has_joined.load(Ordering::Relaxed)
-            && writers.rule.join(&self.client, Instant::now())
-        {
+        let now = Instant::now();
+        let is_vacant = writers.rule.writer(now).is_none();
+        if !self.has_joined.load(Ordering::Relaxed) && writers.rule.join(&self.client, now) {
+            writers.waiter_seen_at.take_if(|_| is_vacant);
             self.has_joined.store(true, Ordering::Relaxed);
             writers.unwatched.retain(|it| it.strong_count() > 0);
             writers.unwatched.push(Arc::downgrade(&self.socket));
@@ -173,6 +189,7 @@ fn answer_from(group: &Group, copy: &LocalCopy, client: &PlainClient) -> Answer 
     let rivalry = is_open.then(|| writers.rule.rivalry(client.address, now))?;
     if rivalry.is_taken {
         writers.watch();
+        writers.waiter_seen_at = Some(now);
     }
     if let Some((first, true)) = writers.rule.writer(now).filter(|_| rivalry.is_taken)
         && copy.context.guests.note_second_writer(disk, first, client)
@@ -180,6 +197,20 @@ fn answer_from(group: &Group, copy: &LocalCopy, client: &PlainClient) -> Answer 
         copy.context.report_due.notify_one();
     }
     Some((epoch, rivalry))
+}
+
+/// Puts a handoff off for a few seconds while a write waits, which the change of owner would fail. That write may be the
+/// first of a guest that has just migrated, and then has its turn once its source's place is no longer kept.
+pub(crate) async fn await_waiters(copy: &LocalCopy) {
+    let seen_at = || copy.plain_group.get()?.writers.lock().waiter_seen_at;
+    let served = async {
+        while seen_at().is_some_and(|at| at.elapsed() < WAITER_SILENCE_MAX) {
+            sleep(ASK_INTERVAL).await;
+        }
+    };
+    timeout(WRITER_LINGER + WAITER_SILENCE_MAX, served)
+        .await
+        .ok();
 }
 
 /// Has a handoff's destination keep the writer's place. Without that, another address may be first to reach it.
@@ -244,6 +275,7 @@ impl Queue {
         if self.device.inner().seat().is_none() {
             return send().await;
         }
+        let overtaken = || Error::Io("a client at another address is writing to this disk".into());
         let mut last_turn = None;
         loop {
             let (ended, _) = *self.waits.lock();
@@ -252,16 +284,15 @@ impl Queue {
                 let reply = send().await;
                 if reply != Err(Error::ReadOnly) || last_turn == Some(Turn::NoRival) {
                     return reply;
+                } else if last_turn == Some(Turn::Free) {
+                    // The place has been taken again, and a second wait would not count the writes until now.
+                    return Err(overtaken());
                 }
             }
             last_turn = Box::pin(self.hung_up.run_until_cancelled(self.await_turn(ended))).await;
             match last_turn {
                 Some(Turn::Free | Turn::NoRival) => {}
-                Some(Turn::Overtaken) => {
-                    return Err(Error::Io(
-                        "a client at another address is writing to this disk".into(),
-                    ));
-                }
+                Some(Turn::Overtaken) => return Err(overtaken()),
                 None => return Err(Error::MustDisconnect("the guest has gone".into())),
             }
         }

@@ -243,6 +243,7 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
         let volume = Arc::clone(&copy.volume);
         unblock(move || volume.unreadable().retry(volume.image())).await;
     }
+    second_writers::await_waiters(copy).await;
     check_registry(copy).await?;
     let checked_at = Instant::now();
     let own_probe = check_guests(copy, attempt).await?;
