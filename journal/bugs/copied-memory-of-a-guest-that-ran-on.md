@@ -36,7 +36,7 @@ A name that counts writes was rejected. It needs a count that is exact across th
 
 ## Cost and remainder
 
-Scripts that save must change. An agent that is killed within a millisecond of a save may not have stored that stop, and the memory is then refused, which `--force` overrides. So a migration's source leaves no last stop, because its handover vouches for the memory.
+Scripts that save must change. Memory whose stop was not stored is refused, which `--force` overrides, so [a stop waits for that](kill-after-a-save-costs-its-memory.md). A migration's source does not wait and leaves no last stop, because its handover vouches for the memory.
 Until `upgrade finish` only the name is checked. [On NBD, a later run's name still passes.](../limits.md#outdated-memory-under-a-later-name)
 
 ## Tests

@@ -99,7 +99,10 @@ pub trait Disk: Send + Sync + 'static {
     }
 
     /// Tells the disk that the guest has stopped with all its writes durable. `position` stands for its rings' indexes.
-    fn note_stop(&self, _position: u64) {}
+    /// The rings are marked as stopped only once the future has ended, so that no mark names a stop which was forgotten.
+    fn note_stop(&self, _position: u64) -> impl Future<Output = ()> {
+        async {}
+    }
 
     /// Tells the disk that the guest is getting its first answer since its rings were started at `position`.
     fn note_passing(&self, _position: u64) {}

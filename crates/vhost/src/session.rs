@@ -342,7 +342,8 @@ impl<'a, D: Disk> Session<'a, D> {
             .filter(|it| it.is_started())
             .count();
         if is_durable && started <= 1 {
-            self.disk.note_stop(self.setup().position());
+            let position = self.setup().position();
+            self.disk.note_stop(position).await;
         }
         Some(is_durable)
     }

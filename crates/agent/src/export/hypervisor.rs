@@ -282,8 +282,12 @@ impl tidewater_vhost::Disk for Hypervisor {
         self.reliance().is_none_or(|it| it.allows(Epoch(since)))
     }
 
-    fn note_stop(&self, position: u64) {
+    async fn note_stop(&self, position: u64) {
         self.note(|guest| guest.stop(position));
+        let stored = self.presence.lock().as_ref().map(Presence::stop_stored);
+        if let Some(stored) = stored {
+            stored.await;
+        }
     }
 
     fn note_passing(&self, position: u64) {

@@ -127,7 +127,7 @@ impl Disk for Ram {
         relies_on.get_or_insert(write_session)[0] == write_session[0]
     }
 
-    fn note_stop(&self, position: u64) {
+    async fn note_stop(&self, position: u64) {
         let state = &mut *self.state.lock();
         (state.stop, state.relies_on) = (Some(position), None);
     }

@@ -352,6 +352,20 @@ impl Presence {
         self.runs.changed.notify_one();
     }
 
+    /// Ends once this host's file has the guest's stop, without which memory that is saved there would be refused.
+    /// A migration's pause is spared that wait, because its handover vouches for the memory.
+    pub(super) fn stop_stored(&self) -> impl Future<Output = ()> + use<> {
+        let (host, record) = (
+            Arc::clone(&self.host),
+            self.runs.cached_record(&self.host).record,
+        );
+        async move {
+            if record.attachments.successor().is_none() {
+                host.guest_list.await_stored(record.id).await;
+            }
+        }
+    }
+
     /// Call this before a request over NBD runs.
     pub(super) fn note_request(&self, request: &Request) {
         match *request {
