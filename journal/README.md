@@ -210,6 +210,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
 | [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |
 | [promise-checks](promise-checks.md) | each run of the check of every promise, with its commit and its results |
+| [checks-of-the-fixes-guests](checks-of-the-fixes-guests.md) | an independent check of the fixes for guests and exports |
 | [checks-of-the-fixes-security](checks-of-the-fixes-security.md) | an independent check of the fixes to certificates and rollouts |
 | [outside-check](outside-check.md) | a check from the documents alone, in drills that aim their faults; what the mutants showed it to miss |
 | [first-outside-check](first-outside-check.md) | the earlier check from outside, and its twelve findings |

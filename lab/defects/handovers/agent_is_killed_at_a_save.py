@@ -1,10 +1,26 @@
 """A guest on vhost-user is saved, and its agent is killed as soon as the rings have stopped. The memory is sound, and must be served.
 A copy of the memory of a guest that ran on must still be refused after such a kill."""
 
-from hypervisors import VHOST, boot, create, ended_run, expect_barred, expect_served, play, restore
+from hypervisors import (
+    VHOST,
+    await_agent,
+    boot,
+    create,
+    ended_run,
+    expect_barred,
+    expect_served,
+    play,
+    restore,
+)
 
 # isort: split
 import loopback
+
+
+def start_again() -> None:
+    loopback.start_agent("ash")
+    await_agent("ash")
+    loopback.hosts_up("ash")
 
 
 def sound() -> None:
@@ -16,7 +32,7 @@ def sound() -> None:
         loopback.kill("ash")
         memory = vm.memory()
         vm.quit()
-        loopback.start_agent("ash")
+        start_again()
         memory.name = ended_run()
         vm = restore(memory, "ash")
         expect_served(vm, "sound memory")
@@ -30,7 +46,7 @@ def copied() -> None:
     assert vm.writes(2), "the guest cannot go on"
     loopback.kill("ash")
     vm.quit()
-    loopback.start_agent("ash")
+    start_again()
     memory.name = ended_run()
     expect_barred(restore(memory, "birch"), "a copy of the memory of a guest that ran on")
 
