@@ -437,3 +437,32 @@ Three other failures were the check's own:
 - The trial `guests` stopped in `owner_loses_power`, twice. It dropped a connection on TCP and then booted on vhost-user, which now takes `disk attach --new`. With an orderly disconnection, as in fa54c348, the whole trial held.
 - The separate load saw one EIO, 14 ms into a power cut. Its rig does not wait for the agent to stop before it cuts the drive off.
 - The first tries of the drills did not start, because their executable was older than 75f36b27.
+
+## 121d05f1, on 2027-01-10 at 05:46
+
+This run was made by a model that had not written the code. It used unoptimised debug builds and the seed 1, at a load of 60 to 490 on 32 cores. It had both storms, both clusters of `libvirt`, `strict`,
+all nine drills, and every trial but `security`. Of `fleet` it had the nine stories that start no patch. The storms made 21 faults, and `strict` made 50 power cuts. Its script made 93 more on ext4, XFS and Btrfs.
+**No flushed write was lost, no read was wrong, and no disk had two writers.**
+
+| promises | result |
+| --- | --- |
+| P78 | **Broken in two runs of the torture rig with `--upgrade-from` 7fea7fea, and not explained.** See below. It held in the drills, the trials and the storms. |
+| P166 | **Broken by the product,** in `fleet`, and also in 7fea7fea. [It is fixed.](bugs/stale-copy-stays-after-a-wait-in-vain.md) |
+| P31, P66, P91 to P97, P99, P120, P121, P139, P141, P153 to P156, P158 to P160, P191, P193 to P207 | Not checked by this run. |
+| the other 168 | Held, some in only one test. P1 had 151,565 tests, P5 80,361, P11 9,709, P16 49,814, P26 181,827, P36 351 and P83 2,831. |
+
+P208 to P225 were added after this run, and no part judges them yet. A separate story showed that [an imported file with a bad sector was never served](bugs/imported-file-with-a-bad-sector-is-never-served.md), which is fixed too.
+
+The first run of the torture rig used `--mix flips`. A disk did not recover within 30 s in the second round, while every daemon still ran 7fea7fea. The second run used the usual mix, and upgraded three of its four agents.
+It had 97 faults, 128 handoffs, 17 promotions and 220,919 writes, and recovered from 22 rounds. After the 23rd, one disk recovered in 35 s, and another not in time. That one kept serving bursts of thousands of requests,
+behind which reads waited for over 5 s. The likely cause is the load, but that was not shown.
+
+The drill `evacuations` judged four hosts that were called safe and one return, under writing guests. `tidewater demo --rollout` rebooted its three hosts unattended, and verified all 33,580 writes.
+
+Three failures were the check's own:
+
+- Both runs of `strict` reported P78. The rig truncated each changed file to its own length, which frees an image's seal, so the agent took the image for an overwritten one. Both held after 5522825b.
+- `standby_is_damaged` again gave up before it tested P54 and P55. Its damage now keeps the block's checksum, and both promises held on the later build, in 78 and 6 tests.
+- The first try of `upgrades` did not start, because it ran from a copy of the tree without its history.
+
+One storm, `strict`, the trials `upgrades` and `storage`, and the drills `evacuations` and `failovers` were repeated on 0f1c1b2e with the fix for P166. All 69 promises that they tested held, and so did the story of P166.
