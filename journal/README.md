@@ -215,6 +215,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [outside-check](outside-check.md) | a check from the documents alone, in drills that aim their faults; what the mutants showed it to miss |
 | [first-outside-check](first-outside-check.md) | the earlier check from outside, and its twelve findings |
 | [costs-of-the-bug-round](costs-of-the-bug-round.md) | what the fixes since 805ffc35 cost guests, evacuations and a rollout, with every run |
+| [costs-of-ending-the-losses](costs-of-ending-the-losses.md) | the evacuations timed against 7fea7fea, before any speed work |
 | [unexplained-reports](unexplained-reports.md) | the attempts to repeat reports that had no known cause |
 | [final-timings](final-timings.md) | every run behind the manual's older figures, beside 14f354d1 and QEMU, with those that failed |
 | [evacuations-measured-again](evacuations-measured-again.md) | every run of the life-size evacuations once imports had no digest, beside earlier releases |
