@@ -28,6 +28,7 @@ def read(block: int) -> int | None:
     return guest and drive.read(guest, block)
 
 
+later_flushes = 0
 for attempt in range(1, 9):
     guest, is_over = drive.connect('ash', 'follow/db', 30), threading.Event()
     assert drive.write(guest, 1, 0) and drive.flush(guest)
@@ -46,6 +47,7 @@ for attempt in range(1, 9):
     writer.join()
     block = 1000 * attempt
     is_flushed = rig.until(lambda block=block: (it := drive.connect('ash', 'follow/db')) and drive.write(it, 7, block) and drive.flush(it), 10)
+    later_flushes += bool(is_flushed)
     systemd.settle()
     ash.cut_power(rig.agents['ash']['p'], 100)
     ash.mount()
@@ -56,4 +58,4 @@ for attempt in range(1, 9):
     if is_flushed and found != 7:
         drive.verdict(True, f'a flushed write reads as {found}, and the alerts are {drive.alerts()}', '')
 assert 'control' in sys.argv or systemd.replays() or systemd.replayer.poll(), 'the agent never heard of a failure'
-drive.verdict(False, '', 'every flushed write has survived')
+drive.verdict(not later_flushes, 'the disk never took a flush after the failure', 'every flushed write has survived')
