@@ -212,6 +212,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [promise-checks](promise-checks.md) | each run of the check of every promise, with its commit and its results |
 | [checks-of-the-fixes-guests](checks-of-the-fixes-guests.md) | an independent check of the fixes for guests and exports |
 | [checks-of-the-fixes-security](checks-of-the-fixes-security.md) | an independent check of the fixes to certificates and rollouts |
+| [checks-of-the-fixes-storage](checks-of-the-fixes-storage.md) | an independent check of the fixes to failed flushes, damage and restores |
 | [outside-check](outside-check.md) | a check from the documents alone, in drills that aim their faults; what the mutants showed it to miss |
 | [first-outside-check](first-outside-check.md) | the earlier check from outside, and its twelve findings |
 | [costs-of-the-bug-round](costs-of-the-bug-round.md) | what the fixes since 805ffc35 cost guests, evacuations and a rollout, with every run |
