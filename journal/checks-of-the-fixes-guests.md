@@ -19,9 +19,10 @@ Two plain writers were not tried across a failover or a partition. The libvirt s
 
 ## The rigs under the rule for plain writers
 
-The smoke tests of `lab/bench` and `lab/outside` passed, and so did the acceptance tests of forwarding, handoffs, clients, dead guests and upgrades.
+The smoke tests of `lab/bench` and `lab/outside` passed, and so did the acceptance tests of forwarding, handoffs, clients, dead guests and restarts. One rolling upgrade reached its limit of 300 s, while its siblings took 255 s. On the fixed code, at a load near 100, it passed in 69 s.
 Two torture runs (seeds 1592372862 and 3928866187) failed with `NoRecovery`, and were not repeated. Each probe had timed out behind another connection's batch of hundreds of writes, which took 10 and 25 s. Runs from before the rule failed in the same way under load.
-The first test of `lab/fleet` failed while it made its disks, because a host missed its reports. The others were not run to their end.
+The first test of `lab/fleet` failed while it made its disks, because a host missed its reports. It was not repeated, and the other five passed.
+`a_failover_of_a_vm_that_has_come_back_since` failed once, because it moved a VM to a host that had just been started and still counted as down.
 
 ## The changed tests
 
