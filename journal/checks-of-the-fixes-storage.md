@@ -37,4 +37,5 @@ The spill's checksums, interrupted sweeps, small writes over bad sectors and a s
 
 ## What is left
 
-The replayer judges only the top of the agent's directories. A stranger's file inside `copies`, `vhost` or `lost+found` does not prevent a shutdown.
+The replayer judged only the top of the agent's directories, so a stranger's file inside `copies`, `vhost` or `lost+found` did not prevent a shutdown. It now checks the owner of every file at any depth.
+Below the top it does not check names, so it takes any file of the agent's own user there for the agent's.

@@ -90,6 +90,27 @@ pub fn stranger_in(directory: &Path, user: u32) -> io::Result<Option<PathBuf>> {
             return Ok(Some(entry.path()));
         }
     }
+    file_of_another_user(directory, user)
+}
+
+/// Returns something at any depth below `directory` that does not belong to `user`.
+fn file_of_another_user(directory: &Path, user: u32) -> io::Result<Option<PathBuf>> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let look = || match entry.metadata()? {
+            found if found.uid() != user && entry.file_name() != "lost+found" => {
+                Ok(Some(entry.path()))
+            }
+            found if found.is_dir() => file_of_another_user(&entry.path(), user),
+            _ => Ok(None),
+        };
+        match look() {
+            Ok(None) => {}
+            // The agent deletes files while this looks.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            found => return found,
+        }
+    }
     Ok(None)
 }
 
@@ -164,6 +185,16 @@ mod tests {
         let _socket = std::os::unix::net::UnixListener::bind(path.join("sockets/db")).unwrap();
         assert_eq!(stranger_in(path, user).unwrap(), None);
         assert!(stranger_in(path, user + 1).unwrap().is_some());
+
+        for name in ["copies/7/notes", "lost+found/#12"].map(|it| path.join(it)) {
+            fs::create_dir_all(name.parent().unwrap()).unwrap();
+            fs::write(&name, "").unwrap();
+            // Only root can give a file away.
+            if std::os::unix::fs::chown(&name, Some(user + 1), None).is_ok() {
+                assert_eq!(stranger_in(path, user).unwrap().as_ref(), Some(&name));
+            }
+            fs::remove_file(name).unwrap();
+        }
 
         fs::write(path.join("sockets/notes"), "").unwrap();
         assert_eq!(stranger_in(path, user).unwrap(), Some(path.join("sockets")));
