@@ -145,7 +145,6 @@ impl AlertKind {
         Self::CopyKept,
         Self::CopyDiffers,
         Self::GuestFailing,
-        Self::SecondWriter,
         Self::OwnerUnreachable,
         Self::StandbyLost,
         Self::StandbyReseeding,
@@ -163,6 +162,7 @@ impl AlertKind {
         Self::VolumeUnmended,
         Self::ImageInPlace,
         Self::DriveShared,
+        Self::SecondWriter,
     ];
 }
 

@@ -12,7 +12,7 @@ use tidewater_api::agent::{CopyState, Report};
 use tidewater_api::drives::DriveReport;
 use tidewater_api::health::{DriveHealth, Outage, PathHealth, Spread};
 use tidewater_api::*;
-use tidewater_ownership::{AttachMode, CopyId};
+use tidewater_ownership::{AttachMode, ClientAddress, CopyId, PlainClient};
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
@@ -174,6 +174,13 @@ fn spoil_owners(report: &mut Report) {
             "pending" => copy.awaits_handover = true,
             _ => {}
         }
+    }
+    let client = |machine| PlainClient {
+        address: ClientAddress::Machine(machine),
+        through: name("ash"),
+    };
+    if report.copies.iter().any(|it| it.name.as_str() == "error") {
+        (report.second_writers).insert(name("error"), (client(1), client(2)));
     }
     (report.moves.iter_mut()).for_each(|it| it.peer_silent_seconds = 100.0);
     let results = report.host_tasks.iter_mut().flat_map(|(_, result)| result);
