@@ -57,6 +57,17 @@ Of 3,507 tests, 28 failed. About half of those failures came from changes of the
 - **cargo-hakari.** It makes its crate an ordinary dependency, and 25 lines by hand were enough. The first check of them compared sets of packages, in which the build scripts' `libc` hid that the tests' own lacked a feature.
 - **A subject for each defect in `defects.toml`.** Most stories belong to several, and words in their titles find those with no upkeep. The choice is generous: a subject has 40 to 500 stories.
 
+## The first run from a clean clone
+
+675555f0 took 16:57 with the packages installed: 4:28 until the build had ended, and 12:29 for 3,559 tests. A few stories and one build ran beside it. The tests used 292 CPU minutes, and the whole run 327 outside the containers.
+The heavy lane ended last, at 12.5 minutes, with 188 CPU minutes on its 20 cores. So 15 minutes needs that lane to do less, or to begin before the build has ended.
+
+Five tests failed. Two did not know the alert `second_writer`. The other three were races in the tests, and a second reader checked each change:
+
+- [A story of relocations](bugs/destination-dies-in-a-relocations-last-step.md) killed a drive just after a disk had moved there.
+- `without_direct_io` took a stopped agent's last report for that of the next. `wait_until_up` still allows that in other tests.
+- A guest's flush waited for a drive that a sync of the agent's own had stopped first, as the logs suggest. The test now lets it wait, and still demands its error. It is weaker in that it accepts that error late in either order.
+
 ## What can still fail by chance
 
 The first run in the new queue found [a defect of rollouts](bugs/parted-standbys-stay-excused-after-a-rollout.md) that an idle machine hid.

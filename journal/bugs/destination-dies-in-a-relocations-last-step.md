@@ -13,3 +13,8 @@ A file that disowned any other directory was rejected: after a later, successful
 **Test.** `relocation_fails_at_each_step.py` with `dead`, `dead revived` and `hang`, and the power cuts in `emptied_drives.rs`.
 
 **Cost.** A guest waits for one more sync of the old drive.
+
+## A race in the story
+
+Its five hosts were one cluster, and met their faults in turn. A disk whose relocation had failed was sometimes moved to a later host's second drive, just before the story killed that drive with the disk's only copy.
+That failed one whole run of the suite, and 3 of about 20 runs beside it. The hosts are now cordoned, so each disk has to go on where it is. A second reader noted that this loses the move to another host, so the case `spare` has one that never fails. Giving all hosts their faults first was not enough, since the later power cuts raced in the same way.

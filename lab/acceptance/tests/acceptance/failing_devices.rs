@@ -36,27 +36,32 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
         ash.break_device(DeviceFault::FailingIn(Operation::Write, ash.data_files()?))?;
         // The agent leaves nothing in the page cache, so its sync needs this page to fail on.
         image.write_all_at(&[2; 4096], 0)?;
-        ensure!(
-            guest.execute(Request::Flush).is_err(),
-            "the device took the write"
-        );
-        wait_until("the copy to be closed", TIMEOUT, || {
-            Ok(ash.log()?.contains("closed uncleanly"))
-        })?;
-        ash.drop_caches()?;
-        ash.repair_device()?;
-        // A sync on the ring cannot tell this page's failure from that of its flush.
-        if ash.log()?.contains("so its drive is stopped") {
-            ash.restart()?;
-            wait_until("the next agent to refuse the copy", TIMEOUT, || {
-                Ok(ash.log()?.contains("cannot open a copy"))
+        // If a sync of the agent's own has stopped the drive first, this flush gets its error only once ash serves again.
+        std::thread::scope(|scope| {
+            let flush = scope.spawn(|| guest.execute(Request::Flush));
+            wait_until("the copy to be closed", TIMEOUT, || {
+                Ok(ash.log()?.contains("closed uncleanly"))
             })?;
-            ash.cut_power(PowerLoss::Total)?;
-            ash.start()?;
-        }
+            ash.drop_caches()?;
+            ash.repair_device()?;
+            // A sync on the ring cannot tell this page's failure from that of its flush.
+            if ash.log()?.contains("so its drive is stopped") {
+                ash.restart()?;
+                wait_until("the next agent to refuse the copy", TIMEOUT, || {
+                    Ok(ash.log()?.contains("cannot open a copy"))
+                })?;
+                ash.cut_power(PowerLoss::Total)?;
+                ash.start()?;
+            }
 
-        wait_until("ash to serve again", TIMEOUT, || {
-            Ok(ash.log()?.contains("serving epoch=2"))
+            wait_until("ash to serve again", TIMEOUT, || {
+                Ok(ash.log()?.contains("serving epoch=2"))
+            })?;
+            ensure!(
+                flush.join().expect("the flush is answered").is_err(),
+                "the device took the write"
+            );
+            Ok(())
         })?;
         ensure!(
             guest.execute(Request::Flush).is_err(),

@@ -5,7 +5,9 @@ Every disk must go on, with all that was flushed before its relocation (P163). I
     dead      it refuses every write. With `revived` it then works again after a reboot, and has lost the last step's mark after all.
     retired   it is retired, unless that is refused
     kill      the agent is killed, and a write that was not flushed must survive too
-    cut       the host loses power"""
+    cut       the host loses power
+
+With `spare`, a sixth host has no fault, and the disks may move there."""
 from core_rig import *
 
 STEPS = ['migration-before-rename', 'relocation-before-identity', 'relocation-before-commit', 'relocation-after-commit', 'relocation-before-unmarking']
@@ -14,6 +16,8 @@ hosts = {}
 for number, step in enumerate(STEPS):
     os.mkdir(f'{ROOT}/{step}')
     hosts[step] = Host(f'host-{"abcde"[number]}', '--reserve 8M', more=['ext4'], env={'TIDEWATER_STALL_DIR': f'{ROOT}/{step}'})
+if 'spare' in sys.argv:
+    Host('host-f', '--reserve 8M')
 start()
 wanted = {}
 for step, host in hosts.items():
@@ -24,6 +28,9 @@ for step, host in hosts.items():
         guest.pwrite(b'u' * 4096, 0)
         wanted[step][:4096] = b'u' * 4096
     Path(ROOT, step, step).write_text('120000')
+# Otherwise a disk may go on by moving to another host, just before the fault of that host takes its only copy.
+for host in hosts.values():
+    tw(f'host cordon {host.name}')
 for host in hosts.values():
     tw(f'evacuate --host {host.name} --drive {host.dir}')
 for step, host in hosts.items():

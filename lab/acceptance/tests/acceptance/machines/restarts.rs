@@ -43,7 +43,8 @@ pub(super) fn fail_over_with(
 
 pub(super) fn bring_ash_back(cluster: &Cluster, libvirt: &Libvirt) -> Result<()> {
     cluster.node("ash").start()?;
-    libvirt.start_service("ash", "--memory 4G")
+    libvirt.start_service("ash", "--memory 4G")?;
+    cluster.wait_until_up()
 }
 
 #[test]
