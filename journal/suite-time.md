@@ -68,6 +68,15 @@ Five tests failed. Two did not know the alert `second_writer`. The other three w
 - `without_direct_io` took a stopped agent's last report for that of the next. `wait_until_up` still allows that in other tests.
 - A guest's flush waited for a drive that a sync of the agent's own had stopped first, as the logs suggest. The test now lets it wait, and still demands its error. It is weaker in that it accepts that error late in either order.
 
+## The second run
+
+741dad76 ran from a clean clone with nothing beside it, and two of 3,560 tests failed.
+
+- Torture's mix `rollbacks` with etcd and TLS recovered one disk after 34 s, where 30 are allowed (seed 3149650613). Other recoveries of that run took up to 24 s. Too little processor time is the likely cause, and is not proved.
+  Each torture test now counts as two heavy ones, so at most six run at once, as before the lanes.
+- In `a_guest_that_was_put_on_other_storage_after_its_adoption_does_not_boot_without_that`, the guest booted although its latest writes were on other storage. **That is a wrong answer, and its cause is not known.**
+  The code of the hook and of `adoption/bypass.rs` is that of 7fea7fea. The service started 0.14 s before the domain. One guess is that its first look met the starting domain, and cleared the mark before the hook had read it.
+
 ## What can still fail by chance
 
 The first run in the new queue found [a defect of rollouts](bugs/parted-standbys-stay-excused-after-a-rollout.md) that an idle machine hid.
