@@ -34,4 +34,4 @@ A disk whose creation has failed counts as deleted. The tombstone cannot tell it
 - So is [a disk that version 11 has made](limits.md#a-name-that-was-used-again-before-the-upgrade).
 - An empty registry knows that it stands in for a lost one by the disks that it takes in, or by a host that has another registry's standing. It then stores a tombstone without a name.
   With neither, [it takes every name for new](limits.md#a-cluster-that-has-lost-everything).
-- A controller whose clock is ahead at a deletion or a cold start has new disks refuse certificates until that time has come. The twin is an old certificate and a right clock, so refusing is the safe answer.
+- A controller's clock that is ahead [locks guests out](bugs/fast-clock-locks-new-guests-out.md) only of disks whose order does not say when it was sent.

@@ -6,13 +6,21 @@
     lost        The registry is lost with no backup once the second disk exists.
     emptied     It is lost between the two, when there is no disk. With `new`, the hosts are reinstalled too.
     upgraded    The previous release deletes the first disk. With `early`, it makes the second one too.
+    ahead       The controller's clock is 20 minutes ahead until the first disk is gone, or with `still` throughout.
+    behind      The second disk is ordered from a machine whose clock is 20 minutes behind.
     returned    The first disk is forgotten instead, and later gets its name back. Then the second tenant must be refused."""
+import contextlib
+import glob
+
 import tlsrig
 from tlsrig import *
 
 
 def kept(tls, name): sp.run(['cp', '-a', tls, f'{ROOT}/{name}'], check=True); return f'{ROOT}/{name}'
-def write(host, tls, data): h = guest(host, 'follow/db', tls); h.pwrite(data.ljust(4096), 0); h.flush(); h.shutdown()
+def write(host, tls, data):
+    try: h = guest(host, 'follow/db', tls)
+    except nbd.Error as refusal: verdict(f'a new certificate is refused: {refusal}', None)
+    h.pwrite(data.ljust(4096), 0); h.flush(); h.shutdown()
 def read(host, tls):
     try: h = guest(host, 'follow/db', tls); found = bytes(h.pread(4096, 0)).strip(); h.shutdown(); return found
     except nbd.Error: return None
@@ -22,13 +30,24 @@ def replace_registry(backup=None):
     if backup: tw(f'registry restore {backup} --store {ROOT}/other')
     controller('one', f'{ROOT}/other')
 def is_served(disk): return until(lambda: tw(f'disk show {disk}')['serving'], 30)
+@contextlib.contextmanager
+def clock(word, offset):
+    faked = {'LD_PRELOAD': glob.glob('/usr/lib/*/faketime/libfaketimeMT.so.1')[0], 'FAKETIME': offset, 'FAKETIME_DONT_FAKE_MONOTONIC': '1'} if word in sys.argv else {}
+    rig.ENV.update(faked); yield
+    for name in faked: del rig.ENV[name]
+def restart_controller(word):
+    stop(controllers['one'])
+    with clock(word, '+20m'): controller()
+    assert until(lambda: len(up()) == 2)
 def upgrade():
     rig.BIN = tlsrig.BIN = BIN; stop(controllers['one']); controller()
     for name in ('ash', 'birch'): stop(agents[name]); agent(name)
     assert until(lambda: len(up()) == 2)
 
 if 'upgraded' in sys.argv: rig.BIN = tlsrig.BIN = os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY'])
-start(); tw(f'registry backup {ROOT}/early.json'); tw('disk create db --size 16M --host ash'); first = kept(issue('guest', 'db'), 'first')
+start()
+if 'ahead' in sys.argv: restart_controller('ahead')
+tw(f'registry backup {ROOT}/early.json'); tw('disk create db --size 16M --host ash'); first = kept(issue('guest', 'db'), 'first')
 if 'postdated' in sys.argv: postdate(first, 'guest', 'db')
 if 'unseen' not in sys.argv: write('birch', first, b'first')
 if 'restarted' in sys.argv:
@@ -44,7 +63,9 @@ if 'emptied' in sys.argv:
     if 'new' in sys.argv: sp.run(['rm', '-r', f'{ROOT}/ash', f'{ROOT}/birch'], check=True)
     replace_registry(); agent('ash'); agent('birch'); assert until(lambda: len(up()) == 2)
 if 'upgraded' in sys.argv and 'early' not in sys.argv: upgrade()
-tw('disk create db --size 16M --host birch'); second = kept(issue('guest', 'db'), 'second'); write('birch', second, b'second')
+if 'ahead' in sys.argv: assert until(lambda: not items(tw('disk list'))); restart_controller('still')
+with clock('behind', '-20m'): tw('disk create db --size 16M --host birch')
+second = kept(issue('guest', 'db'), 'second'); write('birch', second, b'second')
 if 'early' in sys.argv: upgrade()
 if 'lost' in sys.argv: replace_registry(); assert is_served('db')
 

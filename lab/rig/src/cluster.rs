@@ -107,9 +107,9 @@ impl Cluster {
     }
 
     /// See [`Authority::renew_guest`].
-    pub fn renew_guest(&self, disk: &str, seconds: i64) -> Result<PathBuf> {
+    pub fn renew_guest(&self, disk: &str) -> Result<PathBuf> {
         let authority = self.authority.as_ref().context("the cluster is insecure")?;
-        authority.renew_guest(disk, seconds)
+        authority.renew_guest(disk)
     }
 
     /// Returns `uri` as libnbd needs it in this cluster. Under TLS, that is an `nbds://` URI with a

@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 
-use crate::{clock::WallClock, process::Run};
+use crate::process::Run;
 
 /// A cluster's certificate authority.
 #[derive(Debug)]
@@ -49,24 +49,15 @@ impl Authority {
         let renewed = directory.join(format!("renewed-{role}-{name}"));
         match renewed.exists() {
             true => Ok(renewed),
-            false => self.issue_into(
-                directory.join(format!("{role}-{name}")),
-                role,
-                name,
-                at,
-                None,
-            ),
+            false => self.issue_into(directory.join(format!("{role}-{name}")), role, name, at),
         }
     }
 
-    /// Issues a guest's certificate once more, by a clock that is `seconds` ahead. [`Self::issue`] returns that one from
-    /// then on.
-    pub fn renew_guest(&self, disk: &str, seconds: i64) -> Result<PathBuf> {
+    /// Issues a guest's certificate once more. [`Self::issue`] returns that one from then on.
+    pub fn renew_guest(&self, disk: &str) -> Result<PathBuf> {
         let directory = self.directory.lock();
-        let clock = WallClock::create(directory.join("clock"))?;
-        clock.set_offset(seconds)?;
         let out = directory.join(format!("renewed-guest-{disk}"));
-        self.issue_into(out, "guest", disk, None, Some(&clock))
+        self.issue_into(out, "guest", disk, None)
     }
 
     fn issue_into(
@@ -75,11 +66,9 @@ impl Authority {
         role: &str,
         name: &str,
         at: Option<Ipv4Addr>,
-        clock: Option<&WallClock>,
     ) -> Result<PathBuf> {
         if !out.exists() {
             let mut issue = Command::new(&self.binary);
-            issue.envs(clock.into_iter().flat_map(WallClock::environment));
             issue.args(["tls", "issue"]).arg(&self.root);
             issue
                 .args(["--role", role, "--name", name, "--out"])

@@ -40,7 +40,7 @@ pub(crate) struct Harness<'a> {
     /// Each host's NBD address.
     pub(crate) hosts: BTreeMap<String, SocketAddr>,
     pub(crate) issuer: Issuer<'a>,
-    /// Issues those again, with a date that no node's clock has reached. There is one only where clocks jump.
+    /// Issues those again, by the true time. There is one only where clocks jump.
     pub(crate) renewer: Option<Issuer<'a>>,
     pub(crate) history: Mutex<History>,
     pub(crate) phase: Mutex<Phase>,
@@ -183,7 +183,7 @@ impl<'a> Harness<'a> {
     }
 
     /// Does what a `refusal` of a guest of `disk` advises, if it is for its certificate's date, and returns the new
-    /// certificate. A controller whose clock was ahead takes a name for used until then. Only the first one is renewed.
+    /// certificate. The first one is older than its disk, and so may be refused. The second must work, whatever the clocks say.
     pub(crate) fn heed(&self, disk: &str, refusal: &anyhow::Error) -> Option<Arc<ClientConfig>> {
         let is_for_date = format!("{refusal:#}").contains("another disk may have been called");
         let renewed = self.renewer.filter(|_| is_for_date)?(disk).ok()??;

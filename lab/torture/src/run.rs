@@ -22,7 +22,7 @@ use crate::{
     harness::{Aftermath, Harness, Phase, sleep_ms},
     history::{FaultKind, History, RECOVERY, Recovery},
     mix::Mix,
-    nemesis::{CLOCK_JUMP_SECONDS_MAX, Nemesis, failover},
+    nemesis::{Nemesis, failover},
     operator::operate,
     rollouts, vms,
 };
@@ -215,11 +215,7 @@ fn torture(
         .collect();
     let issuer = |disk: &str| plan.tls.then(|| cluster.issue("guest", disk)).transpose();
     let cli = cluster.cli().with_binary(&plan.binary);
-    let renewer = |disk: &str| {
-        cluster
-            .renew_guest(disk, CLOCK_JUMP_SECONDS_MAX + 1)
-            .map(Some)
-    };
+    let renewer = |disk: &str| cluster.renew_guest(disk).map(Some);
     let mut harness = Harness::new(&cli, hosts, &issuer);
     if plan.faults.contains(&FaultKind::ClockJump) {
         harness.renewer = Some(&renewer);

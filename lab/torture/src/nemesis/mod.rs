@@ -36,9 +36,6 @@ use crate::{
     mix::Mix,
 };
 
-/// How far a wall clock may be from the true time.
-pub(crate) const CLOCK_JUMP_SECONDS_MAX: i64 = 1200;
-
 /// Makes one cluster's faults. The name is Jepsen's for this part of a test.
 ///
 /// The run calls [`Nemesis::round`] repeatedly. Every fault of a round has ended and is in the
@@ -331,8 +328,7 @@ impl<'a> Nemesis<'a> {
         while !is_over.load(Ordering::Relaxed) {
             let node = nodes[random.usize(..nodes.len())];
             // Some jumps are longer than `--give-up`, which is ten minutes.
-            let seconds =
-                random.i64(60..CLOCK_JUMP_SECONDS_MAX) * if random.bool() { 1 } else { -1 };
+            let seconds = random.i64(60..1200) * if random.bool() { 1 } else { -1 };
             let start = self.harness.now();
             node.set_clock_offset(seconds)?;
             self.record(
