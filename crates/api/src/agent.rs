@@ -950,6 +950,8 @@ pub enum HostTask {
     HoldCommonPoint(Vec<CopyId>),
     /// Returns the counters of the requests that guests on this host have made of this disk.
     GuestStats(DiskId),
+    /// Reads this copy's image, and returns the size of the blocks that are not zeroes.
+    CountData(CopyId),
 }
 
 /// The part of a disk's scrub that one task covers.
@@ -983,6 +985,9 @@ pub struct Verified {
     /// How much of the disk was left out because the owner cannot read it, if any was.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bytes_unreadable: Option<u64>,
+    /// The result of [`HostTask::CountData`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_bytes: Option<u64>,
 }
 
 impl Verified {

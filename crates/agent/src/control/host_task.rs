@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewater_api::agent::{HostTask, ScrubSlice, Verified};
 use tidewater_mirror::VerifyMode;
 use tidewater_ownership::{BackupId, CopyId, DiskId};
-use tidewater_volume::{CommonPoint, unblock};
+use tidewater_volume::{CommonPoint, WriteOp, pieces, unblock};
 
 use crate::context::Holder;
 use crate::copy::{self, BackupError, LocalCopy, VerifyError};
@@ -58,6 +58,7 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair, pending()).await,
         HostTask::Scrub(disk, slice) => scrub(&host, id, disk, slice).await,
         HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
+        HostTask::CountData(copy) => count_data(&host, copy).await,
         HostTask::IoStats(copy) => io_stats(&host, copy),
         HostTask::GuestStats(disk) => Ok(guest_stats(&host, disk)),
         HostTask::BeginBackup { id, owners } => begin_backup(&host, id, &owners).await,
@@ -125,6 +126,26 @@ async fn check_fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified,
     let store = CopyStore::new(&host.context, &copy.drive);
     unblock(move || store.check_fit(copy.volume.identity(), size_bytes)).await?;
     Ok(Verified::default())
+}
+
+async fn count_data(host: &Host, id: CopyId) -> Result<Verified, HostTaskError> {
+    const PIECE_BYTES: u64 = 1 << 20;
+    let copy = host.copy(id).ok_or(HostTaskError::CopyNotOpen)?;
+    let count = move || {
+        let (image, mut data_bytes) = (copy.volume.image(), 0);
+        for extent in image.data_in(0..image.size_bytes()) {
+            for piece in pieces(extent?, PIECE_BYTES) {
+                let data = image.read_shared(piece.clone())?;
+                let parts = WriteOp::sparse(piece.start, &data);
+                data_bytes += parts.map(|it| it.payload().len() as u64).sum::<u64>();
+            }
+        }
+        Ok::<_, StoreError>(data_bytes)
+    };
+    Ok(Verified {
+        data_bytes: Some(unblock(count).await?),
+        ..Verified::default()
+    })
 }
 
 fn io_stats(host: &Host, id: CopyId) -> Result<Verified, HostTaskError> {

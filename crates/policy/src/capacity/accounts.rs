@@ -279,6 +279,15 @@ fn first_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
     counted.max(source.map_or(0, |at| cluster.bytes_of_data(&at)))
 }
 
+/// The ledger of `host` without the copies whose owners are down. A host's death is what calls for a recovery, and its
+/// moves send nothing.
+pub(super) fn ledger_without_stalled(cluster: &Cluster, host: &HostName) -> Ledger {
+    let mut ledger = ledger(cluster, host);
+    let stalled = records_in_flux(cluster, host).filter(|it| cluster.is_known_down(&it.owner.host));
+    stalled.for_each(|record| ledger.release(record.id));
+    ledger
+}
+
 /// The limit on the new disks of `host` whose need nobody knew when they were ordered. Those are imports, recoveries,
 /// and the copies of a local template, which may share its blocks. They may take only the room that no other copy was given.
 pub fn fill_limit(cluster: &Cluster, host: &HostName) -> Option<FillLimit> {
@@ -295,10 +304,8 @@ pub fn fill_limit(cluster: &Cluster, host: &HostName) -> Option<FillLimit> {
         records_in_flux(cluster, host).filter(|it| it.epoch == Epoch::UNINITIALIZED && !it.deleted);
     let disks = BTreeSet::from_iter(filled.filter(is_unannounced).map(|it| it.id));
     let status = cluster.host_status(host).filter(|_| !disks.is_empty())?;
-    let mut ledger = ledger(cluster, host);
-    // A host's death is what calls for a recovery, and its moves send nothing.
-    let stalled = records_in_flux(cluster, host).filter(|it| cluster.is_known_down(&it.owner.host));
-    (stalled.map(|it| &it.id).chain(&disks)).for_each(|disk| ledger.release(*disk));
+    let mut ledger = ledger_without_stalled(cluster, host);
+    disks.iter().for_each(|disk| ledger.release(*disk));
     let floor = |(drive, account): (DriveKey, Account)| {
         let reported = status.drives.iter().find(|it| it.id == drive);
         let free_bytes = reported.map_or(status.free_bytes, |it| it.free_bytes);

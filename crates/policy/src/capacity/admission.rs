@@ -12,7 +12,7 @@ use tidewater_ownership::{DiskId, DiskRecord, HostName, Role};
 use tidewater_planner::{Ledger, Need};
 use tidewater_space::copy_bytes;
 
-use super::accounts::{ledger, thick_bytes};
+use super::accounts::{ledger, ledger_without_stalled, thick_bytes};
 
 /// Whether `host` would be past `Policy::overcommit` with disks of `more_bytes` beside those that it has.
 pub(crate) fn is_overcommitted_by(cluster: &Cluster, host: &HostName, more_bytes: u64) -> bool {
@@ -44,6 +44,20 @@ pub(crate) fn expect_room(
     let ledger = ledger(cluster, host);
     bytes_if_too_many(&ledger, sizes)
         .map_or(Ok(()), |bytes| Err(no_room(&ledger, host, what, bytes)))
+}
+
+/// Refuses `what`, a recovery that writes `data_bytes` on `host`, if that host would stop it for lack of room.
+pub fn expect_room_to_recover(
+    cluster: &Cluster,
+    host: &HostName,
+    what: impl Display,
+    data_bytes: u64,
+) -> ApiResult<()> {
+    let ledger = ledger_without_stalled(cluster, host);
+    match !ledger.drives.is_empty() && data_bytes > ledger.largest_room_bytes() {
+        true => Err(no_room(&ledger, host, what, data_bytes)),
+        false => Ok(()),
+    }
 }
 
 /// What new images of these sizes need in all, unless `ledger` can take them.

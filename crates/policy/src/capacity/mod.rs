@@ -12,7 +12,9 @@ mod view;
 
 pub use self::accounts::{copy_bytes, fill_limit, has_plenty, thick_bytes};
 pub(crate) use self::accounts::{data_bytes, freeing_bytes, ledger, placements, records_in_flux};
-pub use self::admission::{expect_may_provision, expect_room_to_become, no_room};
+pub use self::admission::{
+    expect_may_provision, expect_room_to_become, expect_room_to_recover, no_room,
+};
 pub(crate) use self::admission::{expect_room, is_overcommitted_by};
 pub(crate) use self::emptying::{
     Departure, drive_orders, is_drive_empty, local_departures, machine_must_leave, must_leave_host,

@@ -3,7 +3,7 @@
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use jiff::Timestamp;
-use tidewater_api::agent::CopyState;
+use tidewater_api::agent::{CopyState, HostTask};
 use tidewater_api::{CopyRole, DiscardOptions, Disk, MoveState, RecoverDisk, RecoveredFrom};
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, Flaw, clock, flaws, owner_flaw_beside};
@@ -11,13 +11,15 @@ use tidewater_ownership::{
     Change, CopyLocation, DiskName, DiskRecord, HostName, KeepReason, Origin, Retired,
 };
 use tidewater_policy::changes::{keep, new_copy_on};
-use tidewater_policy::checks;
 use tidewater_policy::disks::{self, Condition, SurvivingCopy};
 use tidewater_policy::facts::standbys;
+use tidewater_policy::{capacity, checks};
+use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::creation::{await_created, insertion};
 use crate::controller::{Caller, Controller};
+use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 
 pub(in crate::http) fn routes() -> Routes {
@@ -51,6 +53,7 @@ async fn recover_disk(
     };
     let was_filling = controller.read(is_filling);
     if was_filling {
+        expect_room(&controller, &disk, &request).await?;
         let stop = |cluster: &Cluster| Ok((stop_filling(cluster, &disk, &request)?, ()));
         controller.decide(&caller.without_request(), stop).await?;
     }
@@ -263,6 +266,39 @@ async fn await_owner_if_it_matters(
 fn is_being_filled(source: &SurvivingCopy) -> bool {
     source.condition == Condition::Unfinished
         && matches!(source.role, CopyRole::Incoming | CopyRole::Standby)
+}
+
+/// Refuses a recovery that is known not to fit. A recovery leaves out blocks of zeroes, so if the image as a whole is too
+/// large, its host counts the others.
+async fn expect_room(
+    controller: &Controller,
+    disk: &DiskName,
+    request: &RecoverDisk,
+) -> ApiResult<()> {
+    let fits = |cluster: &Cluster, at: &CopyLocation, data_bytes| {
+        capacity::expect_room_to_recover(cluster, &at.host, &request.new_name, data_bytes)
+    };
+    let in_doubt = controller.read(|cluster| {
+        let at = choose_copy(cluster, disk, request.from.as_ref())
+            .ok()?
+            .1
+            .location;
+        let can_count = cluster.catalog.cluster_version() >= Version::COUNTED_DATA;
+        (can_count && fits(cluster, at, cluster.allocated_bytes(at)).is_err()).then(|| at.clone())
+    });
+    let Some(at) = in_doubt else { return Ok(()) };
+    let Some(task) = HostTaskHandle::new(controller, &at.host, HostTask::CountData(at.copy)) else {
+        return Ok(());
+    };
+    let counted = controller.until(|cluster| match task.state(cluster) {
+        HostTaskState::Running if cluster.is_up(&at.host) => {
+            checks::expect_responsive(cluster, &at).err().map(Err)
+        }
+        HostTaskState::Done(Ok(done)) => Some(fits(cluster, &at, done.data_bytes.unwrap_or(0))),
+        // A copy with bad sectors may be all that is left, so the recovery is tried.
+        _ => Some(Ok(())),
+    });
+    counted.await
 }
 
 /// The update that retires and keeps the replica which `request` is to read, if that is being filled. A new
