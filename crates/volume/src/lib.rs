@@ -41,7 +41,7 @@ mod volume;
 
 use tidewater_storage::{data_hash, error, units, write_op};
 
-pub use checksums::{CHECKSUM_FILES, Checksums};
+pub use checksums::{CHECKSUM_FILES, Checksums, sums_of};
 pub use differences::DifferencesFile;
 pub use drive_queue::{
     CopyQueue, DriveGuest, DriveQueue, DriveUsage, GuestRequest, GuestUsage, LaneQueue, SlowRoom,

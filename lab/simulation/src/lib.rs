@@ -57,4 +57,4 @@ pub use random::{
 };
 pub use seeds::seeds;
 pub use vm::explore_common_points;
-pub use world::{Peer, SavedState, World};
+pub use world::{Mishap, Peer, SavedState, World};

@@ -532,7 +532,8 @@ impl World {
         }
     }
 
-    pub(crate) fn restart_crashed_hosts(&mut self) {
+    /// Starts every host that is down.
+    pub fn restart_crashed_hosts(&mut self) {
         while let Some(host) = HOSTS.into_iter().find(|host| self.disk(*host).is_down()) {
             self.crash(host, Fault::Kill);
         }

@@ -42,7 +42,7 @@ use self::log::{Log, Settlement, SumsEntry, read_damage, runs_of, store_damage};
 pub(crate) use self::state::Intent;
 use self::state::State;
 use self::sums::{Sums, SumsChange};
-pub(crate) use self::table::sums_of;
+pub use self::table::sums_of;
 use self::upkeep::{Upkeep, entries_of};
 use self::written::Written;
 use crate::error::VolumeError;

@@ -43,7 +43,7 @@ fn hash(block: &[u8]) -> u32 {
 ///
 /// A short last block is filled with zeroes, so that growth leaves its checksum alone. Zeroes have the checksum 0.
 /// What a write does to a checksum depends only on the sectors that it changes.
-pub(crate) fn sums_of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<u32> {
+pub fn sums_of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<u32> {
     static OF_ZEROES: LazyLock<u32> = LazyLock::new(|| hash(&[0; BLOCK]));
     let sum = |block: &[u8]| hash(block) ^ *OF_ZEROES;
     let (mut sums, mut begun) = (Vec::new(), Vec::new());

@@ -323,6 +323,13 @@ impl Inode {
         self.sync();
     }
 
+    /// Like [`Inode::damage`], but the file keeps its time of last write.
+    pub(super) fn rot(&mut self, offset: u64) {
+        let modified = self.modified();
+        self.damage(offset);
+        (self.cached.modified, self.durable.modified) = (modified, modified);
+    }
+
     fn change(&mut self, change: Change) {
         self.cached.apply(&change);
         self.cached.modified += i64::from(matches!(change, Change::Sector(..)));

@@ -437,6 +437,12 @@ impl Disk {
         files.inodes[files.names[name]].damage(offset);
     }
 
+    /// Flips bits in one byte of the image, as a drive does. Nothing but the data shows that.
+    pub fn rot(&self, offset: u64) {
+        let files = &mut self.0.lock().files;
+        files.inodes[files.names[Path::new(IMAGE)]].rot(offset);
+    }
+
     /// Returns the blocks of a file that hold data, or none if it has an unreadable one already.
     pub fn sound_blocks(&self, name: &Path) -> Vec<u64> {
         let files = &self.0.lock().files;

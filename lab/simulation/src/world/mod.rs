@@ -30,6 +30,7 @@ use tidewater_volume::{BLOCK_BYTES, ByteRange, Staged, Volume, WriteOp};
 
 use self::backups::Backups;
 pub(crate) use self::pipelining::run_tracker_task;
+pub use self::returns::Mishap;
 pub use self::rollback::SavedState;
 use crate::agent::Agent;
 use crate::disk::{Disk, Fault, IMAGE, index};
@@ -70,6 +71,8 @@ pub struct World {
     /// The newest record that the owner has heard of.
     known_record: DiskRecord,
     backups: Backups,
+    /// See [`World::plan_mishap`].
+    mishap: Option<Mishap>,
 }
 
 fn new_copy() -> CopyId {
@@ -121,6 +124,7 @@ impl World {
             known_record: registry.record().clone(),
             registry,
             backups: Backups::default(),
+            mishap: None,
         };
         let agent = Agent::start_owner(&world.owner.volume, &mut world.registry);
         let standby = location(world.host(Some(Peer::Standby)).copy());
@@ -425,7 +429,7 @@ impl World {
     }
 
     /// Grows every copy. A copy that fails twice is killed, and grows when it starts again.
-    pub(crate) fn grow(&mut self, added_sectors: u64) {
+    pub fn grow(&mut self, added_sectors: u64) {
         if self.is_guest_paused() {
             return;
         }

@@ -6,13 +6,33 @@ use tidewater_ownership::{Change, CopyId, Event, Mode};
 use tidewater_volume::Volume;
 use tidewater_volume::storage::{Directory, RESERVE_FILE};
 
-use super::{Peer, World, new_copy};
-use crate::disk::{Fault, IMAGE};
+use super::{Peer, SavedState, World, new_copy};
+use crate::disk::{Fault, IMAGE, SavedImage};
 use crate::host::{Host, random_fault};
 use crate::registry::location;
 use crate::tolerate;
 
+/// What happens to the device of a retired copy before a new replica takes over its image.
+#[derive(Clone, Debug)]
+pub enum Mishap {
+    /// The drive changes the byte at this offset.
+    Rot(u64),
+    /// A program changes it.
+    Edit(u64),
+    /// An older image is put back.
+    PutBack(SavedImage),
+    /// The whole device is reverted.
+    Revert(SavedState),
+    /// The power fails after this many operations of the retirement, or else at its end.
+    PowerCut(u32),
+}
+
 impl World {
+    /// Has `mishap` befall the next copy that is retired.
+    pub fn plan_mishap(&mut self, mishap: Mishap) {
+        self.mishap = Some(mishap);
+    }
+
     /// Makes every later move part of an evacuation, so that its source keeps its image for a return.
     pub fn record_changes(&mut self) {
         self.registry.is_evacuating = true;
@@ -54,8 +74,19 @@ impl World {
         if strikes(4) {
             host.disk.arm(random_fault(), fastrand::u32(..30));
         }
+        if let Some(Mishap::PowerCut(operations)) = self.mishap {
+            host.disk.arm(Fault::PowerCut, operations);
+        }
         if !host.disk.is_down() {
             tolerate(host.volume.sync_retired());
+        }
+        match self.mishap.take() {
+            Some(Mishap::Rot(offset)) => host.disk.rot(offset),
+            Some(Mishap::Edit(offset)) => host.disk.damage(IMAGE.as_ref(), offset),
+            Some(Mishap::PutBack(image)) => host.disk.revert_image(image),
+            Some(Mishap::Revert(state)) => host.disk.restore(state.files),
+            Some(Mishap::PowerCut(_)) => host.disk.crash(Fault::PowerCut),
+            None => {}
         }
         let earlier = host.when_retired.replace(host.disk.save_state());
         match earlier {

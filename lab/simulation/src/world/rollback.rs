@@ -8,7 +8,7 @@ use crate::disk::{Fault, Files};
 /// What a host's device held at one instant, with any of the writes that were in its cache.
 #[derive(Clone, Debug)]
 pub struct SavedState {
-    files: Files,
+    pub(super) files: Files,
     copy: CopyId,
 }
 
