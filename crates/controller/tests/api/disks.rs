@@ -358,6 +358,7 @@ async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
         }];
         report.host_tasks.iter_mut().for_each(|task| {
             task.1 = Ok(Verified {
+                data_bytes: None,
                 bytes_unreadable: None,
                 io_stats: None,
                 exports: Vec::new(),
