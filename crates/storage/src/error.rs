@@ -166,6 +166,11 @@ pub enum VolumeError {
         /// Why it has not been copied.
         cause: io::Error,
     },
+    /// An imported file has no name left, and its copying has failed.
+    #[error(
+        "{0}. That file has been deleted. Do not stop this agent, which has the only copy of it"
+    )]
+    OnlyCopyIsOpen(io::Error),
     /// An owner cannot tell whether its standby has lost writes in some blocks, or damage.
     #[error("the standby differs from the owner between bytes {} and {}. The owner was writing there when it crashed, \
              but its old log does not say to which sectors, so either copy may be the right one", bytes.start, bytes.end)]
@@ -239,7 +244,9 @@ impl VolumeError {
             | Self::OpenInQemu
             | Self::ImageOfAnotherDisk => io::ErrorKind::ResourceBusy,
             Self::NoHeadroom { .. } | Self::NoRoomForImage { .. } => io::ErrorKind::StorageFull,
-            Self::CannotLock { cause, .. } | Self::NoOwnImage { cause, .. } => cause.kind(),
+            Self::CannotLock { cause, .. }
+            | Self::NoOwnImage { cause, .. }
+            | Self::OnlyCopyIsOpen(cause) => cause.kind(),
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
             | Self::LogDamaged

@@ -354,6 +354,15 @@ pub trait Directory: Debug + Send + Sync {
     /// Opens a file in the directory, or an image that is in place by its absolute path.
     fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>>;
 
+    /// Keeps the absolute path `name` standing for `file` until [`Directory::release`], even if that is deleted or
+    /// replaced. Where the file can get a second name, this outlasts the process and a power cut.
+    fn hold(&self, _name: &Path, _file: &dyn File) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Ends a [`Directory::hold`], if there is one.
+    fn release(&self) {}
+
     /// Makes an empty file, in place of any that has the name.
     fn create(&self, name: &Path) -> io::Result<Arc<dyn File>>;
 

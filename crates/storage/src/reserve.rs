@@ -413,6 +413,14 @@ impl<D: Directory> Directory for WithReserve<D> {
         self.directory.open(name)
     }
 
+    fn hold(&self, name: &Path, file: &dyn File) -> io::Result<()> {
+        self.directory.hold(name, file)
+    }
+
+    fn release(&self) {
+        self.directory.release();
+    }
+
     fn create(&self, name: &Path) -> io::Result<Arc<dyn File>> {
         self.directory.create(name)
     }

@@ -421,6 +421,43 @@ fn an_imported_file_is_never_opened_for_use() {
 }
 
 #[test]
+fn a_file_that_is_deleted_or_replaced_after_a_failed_copying_is_still_copied() {
+    for loss in ["deleted", "replaced", "deleted with every name"] {
+        let (files, volume) = Files::create(true);
+        write_and_flush(&volume, 1);
+        volume.close().unwrap();
+        drop(volume);
+        let link = files.directory.join("imported");
+        if loss == "deleted with every name" {
+            // No link can be made, as on another file system with a read-only directory.
+            std::os::unix::fs::symlink("/nowhere/at/all", &link).unwrap();
+            fs::create_dir(files.image.with_file_name(".tidewater-copy")).unwrap();
+        }
+        let fail = || {
+            let directory = Arc::new(LocalDirectory(files.directory.clone()));
+            let name = common::identity().image;
+            let opened = Volume::open_imported(directory, &name, &Arc::default(), 1 << 60, false);
+            opened.unwrap_err().to_string()
+        };
+        fail();
+        fs::remove_file(&files.image).unwrap();
+        if loss == "replaced" {
+            fs::write(&files.image, [7; 1 << 16]).unwrap();
+        }
+        let is_warned = fail().contains("Do not stop this agent");
+        assert_eq!(is_warned, loss == "deleted with every name");
+
+        let volume = files.open();
+        assert!(has_backlog(&volume) && !volume.lost_writes() && !volume.is_in_doubt());
+        assert_eq!(volume.image().read(0..512).unwrap(), [1; 512]);
+        assert!(
+            fs::symlink_metadata(link).is_err(),
+            "the file is still held"
+        );
+    }
+}
+
+#[test]
 fn a_migration_keeps_the_backlog_and_leaves_the_file_as_it_was() {
     let (files, volume) = Files::create(true);
     write_and_flush(&volume, 2);

@@ -81,7 +81,12 @@ pub(crate) fn keep(directory: &Path) -> io::Result<()> {
     let Some(taken) = TakenFile::load(directory)? else {
         return Ok(());
     };
-    if !taken.is_image {
+    if !taken.is_image
+        && taken
+            .path
+            .parent()
+            .is_some_and(|it| it.try_exists().ok() != Some(false))
+    {
         let (parent, _) = ImportedFile::open_parent(&taken.path)?;
         match rustix::fs::unlinkat(&parent, taken.spare_name()?, AtFlags::empty()) {
             Ok(()) | Err(Errno::NOENT) => sync_parent(&parent)?,

@@ -6,6 +6,7 @@ mod drives;
 mod extent_map;
 mod file;
 mod flush_record;
+mod held_file;
 mod hole_map;
 mod imported;
 mod mounts;
@@ -57,6 +58,10 @@ impl LocalDirectory {
         }
     }
 
+    fn path_of(&self, name: &Path) -> PathBuf {
+        held_file::path_of(&self.0, name)
+    }
+
     /// Whether the file `name` can be read and written past the page cache.
     pub fn has_direct_io(&self, name: &Path) -> io::Result<bool> {
         let file = fs::File::open(self.0.join(name))?;
@@ -75,7 +80,7 @@ fn probe<T>(name: &str, answer: Result<T, impl std::fmt::Display>) -> Option<T> 
 impl Directory for LocalDirectory {
     fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>> {
         let opened = if name.is_absolute() {
-            ImportedFile::open(name).map(ImportedFile::into_file)
+            held_file::open(&self.0, name)
         } else {
             fs::File::options()
                 .read(true)
@@ -87,6 +92,14 @@ impl Directory for LocalDirectory {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    fn hold(&self, name: &Path, file: &dyn File) -> io::Result<()> {
+        (file.descriptor()).map_or(Ok(()), |file| held_file::hold(&self.0, name, file))
+    }
+
+    fn release(&self) {
+        held_file::release(&self.0);
     }
 
     fn create(&self, name: &Path) -> io::Result<Arc<dyn File>> {
@@ -125,7 +138,7 @@ impl Directory for LocalDirectory {
     }
 
     fn shares_space_with(&self, name: &Path) -> io::Result<bool> {
-        Ok(rustix::fs::stat(&self.0)?.st_dev == rustix::fs::stat(self.0.join(name))?.st_dev)
+        Ok(rustix::fs::stat(&self.0)?.st_dev == rustix::fs::stat(self.path_of(name))?.st_dev)
     }
 
     fn allocation(&self, name: &Path, file: &dyn File) -> Allocation {
@@ -138,7 +151,7 @@ impl Directory for LocalDirectory {
     }
 
     fn metadata(&self, name: &Path) -> Option<Metadata> {
-        let path = self.0.join(name);
+        let path = self.path_of(name);
         let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
         let file = probe(
             "statx",
@@ -164,7 +177,12 @@ impl Directory for LocalDirectory {
         let wanted = StatxFlags::INO | StatxFlags::BTIME;
         let file = probe(
             "statx",
-            rustix::fs::statx(rustix::fs::CWD, self.0.join(name), AtFlags::empty(), wanted),
+            rustix::fs::statx(
+                rustix::fs::CWD,
+                self.path_of(name),
+                AtFlags::empty(),
+                wanted,
+            ),
         )?;
         let mount = mounts::number_of(self, name)?;
         let boot = probe("boot_id", fs::read("/proc/sys/kernel/random/boot_id"))?;

@@ -139,7 +139,7 @@ impl Sighting {
 
 /// Returns a number that changes when the file system that holds `name` is mounted anew, if that can be told.
 pub(super) fn number_of(directory: &LocalDirectory, name: &Path) -> Option<u64> {
-    let path = directory.0.join(name);
+    let path = directory.path_of(name);
     let superblock = probe("superblock", superblock_of(&path));
     let Some(mount) = mount_of(&path) else {
         return superblock.map(|(device, mounting)| device.rotate_left(32) ^ mounting);

@@ -3,7 +3,8 @@
 //! Invariant: no such file is ever served, and none is deleted. Suppose that an old agent was killed while a guest wrote to
 //! `/srv/db.raw`. The copy is first recovered in that file, with every check for an edit or an older file, and is closed.
 //! The file is then copied, and a new identity file names the new image in one step. A crash or a full drive before that
-//! step leaves every write in the file, and the next opening starts again.
+//! step leaves every write in the file, and the next opening starts again. The directory holds the file until then, so
+//! its operator cannot lose the disk by deleting or replacing it too early.
 //!
 //! A copy that is no longer live is not copied. Its file is its operator's again, and may hold anything.
 
@@ -82,10 +83,24 @@ impl Volume {
         spare_bytes: u64,
         is_only_copy: bool,
     ) -> io::Result<Option<Self>> {
-        match Self::open_as_it_is(Arc::clone(&directory))? {
+        let opened = Self::open_as_it_is(Arc::clone(&directory));
+        // A file that has been cut short must not keep a whole one from being put in its place.
+        if opened.as_ref().is_err_and(is_missing) {
+            directory.release();
+        }
+        match opened? {
             Some(volume) if volume.needs_own_image() => {
                 let file = volume.identity().image.clone();
-                let failed = |cause| VolumeError::NoOwnImage { file, cause };
+                if let Err(error) = directory.hold(&file, volume.image.file()) {
+                    tracing::warn!(%error, file = %file.display(), "cannot hold the file, so it must not be deleted");
+                }
+                let failed = |cause| {
+                    let cause = match has_no_name(&*directory, &file) {
+                        true => VolumeError::OnlyCopyIsOpen(cause).into(),
+                        false => cause,
+                    };
+                    VolumeError::NoOwnImage { file, cause }
+                };
                 match copy_out(Arc::new(volume), name, drive, spare_bytes) {
                     Err(error) if is_only_copy && is_media_error(&error) => {
                         copy_around_bad_sectors(&directory, name, drive, spare_bytes)
@@ -95,7 +110,10 @@ impl Volume {
                 .map_err(failed)?;
                 Self::open(directory)
             }
-            found => Ok(found),
+            found => {
+                directory.release();
+                Ok(found)
+            }
         }
     }
 
@@ -131,7 +149,6 @@ fn copy_out(
     directory.remove(name)?;
     let mut migration = Migration::begin(&volume, directory, drive, spare_bytes)?;
     migration.finish_image(name)?;
-    // A file that has been deleted meanwhile was still read to its end.
     if last_write().is_some_and(|now| Some(now) != before) {
         directory.remove(name)?;
         return Err(VolumeError::WrittenWhileCopied.into());
@@ -176,8 +193,21 @@ fn copy_around_bad_sectors(
     }
 }
 
-/// Removes the files that nothing reads any more.
-pub(crate) fn tidy(directory: &dyn Directory) {
+fn has_no_name(directory: &dyn Directory, file: &Path) -> bool {
+    let links = |file: Arc<dyn File>| Some(rustix::fs::fstat(file.descriptor()?).ok()?.st_nlink);
+    directory.open(file).ok().flatten().and_then(links) == Some(0)
+}
+
+fn is_missing(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(VolumeError::ImageMissing { .. }))
+}
+
+/// Removes the files that nothing reads any more. The `identity` must be durable.
+pub(crate) fn tidy(directory: &dyn Directory, identity: &Identity) {
+    if !identity.is_in_place() {
+        directory.release();
+    }
     for name in LEFTOVERS.map(Path::new) {
         if directory.metadata(name).is_some()
             && let Err(error) = directory.remove(name)

@@ -184,6 +184,7 @@ impl Volume {
     pub fn erase_identity(directory: &dyn Directory) -> io::Result<()> {
         directory.remove(Path::new(IDENTITY_FILE))?;
         directory.sync()?;
+        directory.release();
         for piece in Piece::ALL {
             free_memory(directory, piece);
         }
@@ -222,9 +223,9 @@ impl Volume {
             return Ok(None);
         };
         Succession::forget(&*directory)?;
-        in_place::tidy(&*directory);
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
+        in_place::tidy(&*directory, &identity);
         let (state, doubt, evidence) = evidence::open_files(&directory, &identity)?;
         let (image, verdict) = image_file::open(&directory, &identity, &state, evidence)?;
         let Verdict {

@@ -236,6 +236,24 @@ fn a_copy_fails_if_its_file_is_written_and_gets_its_old_time_back() -> Result<()
 }
 
 #[test]
+fn a_file_that_is_deleted_while_it_is_copied_still_becomes_the_disk() -> Result<()> {
+    on_either_file_system(|cluster, path| {
+        let is_elsewhere =
+            path.metadata()?.dev() != cluster.node("ash").data_dir().metadata()?.dev();
+        let line = match is_elsewhere {
+            true => moving(path),
+            false => import("db", path, "ash"),
+        };
+        let command = begin_and_stall(cluster, &line, "while-filling")?;
+        fs::remove_file(path)?;
+        cluster.node("ash").end_stall("while-filling")?;
+        ensure!(command.wait_with_output()?.status.success());
+        ensure!(read_mark(cluster, "db", "ash")? == 1);
+        Ok(())
+    })
+}
+
+#[test]
 fn a_file_with_the_longest_name_is_moved() -> Result<()> {
     on_either_file_system(|cluster, path| {
         let long = path.with_file_name("x".repeat(255));

@@ -300,6 +300,35 @@ fn a_file_that_is_deleted_while_it_is_copied_is_read_to_its_end() -> Result<()> 
 }
 
 #[test]
+fn a_deleted_file_outlasts_a_power_cut_in_its_copying() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    for has_own_volume in [false, true] {
+        let hosts = (three_old_hosts()?.file_systems(FileSystem::Ext4, 256 * MIB)).faulty_devices();
+        let hosts = match has_own_volume {
+            true => hosts.import_volumes(),
+            false => hosts,
+        };
+        run_scenario(hosts, |cluster| {
+            let (path, guest) = import_in_place(cluster)?;
+            let (ash, directory) = (cluster.node("ash"), path.with_file_name(""));
+            upgrade_ash_until(cluster, "while-migrating")?;
+            fs::remove_file(&path)?;
+            Command::new("sync").arg("-f").arg(&directory).run()?;
+            ash.cut_power(PowerLoss::Total)?;
+            ash.start()?;
+            cluster.ensure_owner("db", "ash", &guest)?;
+            let files = fs::read_dir(&directory)?.flatten();
+            let left = Vec::from_iter(files.filter(|it| it.path().is_file()));
+            ensure!(left.is_empty(), "{left:?} keeps the file's space");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_file_that_is_written_while_it_is_copied_is_copied_again() -> Result<()> {
     run_scenario(three_old_hosts()?, |cluster| {
         let path = empty_disk_in_place(cluster, 4 * MIB)?;

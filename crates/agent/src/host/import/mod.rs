@@ -87,6 +87,7 @@ pub(crate) struct ImportPolicy<'a> {
 #[derive(Debug)]
 pub(crate) struct LockedFile {
     file: ImportedFile,
+    path: PathBuf,
     opened_as: fs::Metadata,
 }
 
@@ -116,8 +117,17 @@ impl LockedFile {
     /// Fails if a program that ignores locks has written to the file since it was opened, or still could.
     /// It goes by the time of the last change, because a program can put that of the last write back.
     pub(crate) fn expect_unchanged(&self) -> Result<(), ImportError> {
-        self.expect_same(|file| (file.ctime(), file.ctime_nsec()))?;
+        match self.expect_same(|file| (file.ctime(), file.ctime_nsec())) {
+            // A deletion changes that time too, and what has been copied is then all that is left.
+            Err(ImportError::Changed) if self.is_deleted() => {}
+            checked => checked?,
+        }
         self.expect_unwritten()
+    }
+
+    /// Whether the file has no name left, and no newer one has taken its place.
+    fn is_deleted(&self) -> bool {
+        self.file.file().metadata().is_ok_and(|it| it.nlink() == 0) && !self.path.exists()
     }
 
     /// Like [`LockedFile::expect_unchanged`], for a file that the agent has changed by renaming it.
@@ -137,6 +147,9 @@ impl LockedFile {
 impl RawFile {
     /// Fails unless the agent could take the file, and nobody could reach it afterwards. It changes nothing.
     pub(crate) fn expect_movable(&self) -> Result<(), ImportError> {
+        if self.file.is_deleted() {
+            return Ok(());
+        }
         let (directory, name) = ImportedFile::open_parent(&self.path)?;
         let access = Access::READ_OK | Access::WRITE_OK;
         for name in [name, ".".as_ref()] {
@@ -231,7 +244,15 @@ impl ImportPolicy<'_> {
         }
         file.lock_for(disk)?;
         let opened_as = file.file().metadata()?;
-        Ok((LockedFile { file, opened_as }, users))
+        let path = path.to_owned();
+        Ok((
+            LockedFile {
+                file,
+                path,
+                opened_as,
+            },
+            users,
+        ))
     }
 
     fn allows(&self, path: &Path) -> bool {

@@ -24,7 +24,10 @@ pub(crate) fn take_as_image(
 
 /// Takes the name from a `file` that has been copied into the `directory` of `copy`. `taken::keep` removes the file.
 pub(crate) fn set_aside(file: &RawFile, directory: &Path, copy: CopyId) -> Result<(), ImportError> {
-    take(file, directory, copy, false)
+    match take(file, directory, copy, false) {
+        Err(_) if file.file.is_deleted() => file.file.expect_unwritten(),
+        taken => taken,
+    }
 }
 
 fn take(file: &RawFile, directory: &Path, copy: CopyId, is_image: bool) -> Result<(), ImportError> {
