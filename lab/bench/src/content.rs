@@ -16,7 +16,7 @@ use crate::{
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Layout {
     Front,
-    /// In pieces of 1 MiB.
+    /// In equal pieces, which are spread over the whole disk.
     Scattered,
 }
 
@@ -36,14 +36,32 @@ pub(crate) struct Content {
 impl Content {
     /// Incompressible.
     pub(crate) fn new(size_mib: u64, allocated_mib: u64, layout: Layout, seed: u64) -> Self {
-        let allocated_mib = allocated_mib.min(size_mib);
-        let stride_mib = match layout {
-            Layout::Front => 1,
-            Layout::Scattered => size_mib / allocated_mib.max(1),
+        Self::in_pieces(size_mib, allocated_mib, layout, MIB, seed)
+    }
+
+    /// Like `new`, with pieces of another size than 1 MiB.
+    pub(crate) fn in_pieces(
+        size_mib: u64,
+        allocated_mib: u64,
+        layout: Layout,
+        piece_bytes: u64,
+        seed: u64,
+    ) -> Self {
+        let data_bytes = allocated_mib.min(size_mib) * MIB;
+        let (pieces, piece_bytes, stride) = match layout {
+            Layout::Scattered if allocated_mib < size_mib => {
+                let pieces = data_bytes / piece_bytes;
+                (
+                    pieces,
+                    piece_bytes,
+                    size_mib * MIB / piece_bytes / pieces.max(1),
+                )
+            }
+            _ => (1, data_bytes, 1),
         };
         let mut random = fastrand::Rng::with_seed(seed);
-        let starts = (0..allocated_mib).map(|n| (n * stride_mib + random.u64(..stride_mib)) * MIB);
-        let ranges = direct::merged(starts.map(|start| start..start + MIB).collect());
+        let starts = (0..pieces).map(|n| (n * stride + random.u64(..stride)) * piece_bytes);
+        let ranges = direct::merged(starts.map(|start| start..start + piece_bytes).collect());
         Self {
             size_bytes: size_mib * MIB,
             ranges,

@@ -8,9 +8,11 @@ mod evacuate;
 mod failover;
 mod faults;
 mod footprint;
+mod generated;
 mod guest;
 mod handoff;
 mod images;
+mod lane_workers;
 mod ledger;
 mod limits;
 mod long_move;
@@ -33,7 +35,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Result, ensure};
 use clap::{Parser, Subcommand};
 
-use crate::{report::Report, setup::Setup};
+use crate::{lane_workers::LaneWorkers, report::Report, setup::Setup};
 
 /// Benchmarks of Tidewater. They need root, and print a Markdown table.
 #[derive(Debug, Parser)]
@@ -42,6 +44,8 @@ struct Arguments {
     benchmark: Benchmark,
     #[command(flatten)]
     setup: Setup,
+    #[command(flatten)]
+    lanes: lane_workers::LaneOptions,
     /// Rounds, in each of which every contender runs once
     #[arg(long, global = true, default_value_t = 1)]
     repeat: usize,
@@ -87,6 +91,8 @@ enum Benchmark {
         /// A file that holds them, among any other lines
         samples: PathBuf,
     },
+    /// Print the workload that `evacuate host:SEED` makes up
+    Host { seed: u64 },
     /// LZ4 and the levels of zstd on realistic images, in CPU time
     Codecs(codecs::Options),
 }
@@ -95,17 +101,22 @@ fn main() -> Result<()> {
     let Arguments {
         benchmark,
         setup,
+        lanes,
         repeat,
         json,
     } = Arguments::parse();
     if let Benchmark::Plot { samples } = &benchmark {
         print!("{}", long_move::plot(&fs::read_to_string(samples)?)?);
         return Ok(());
+    } else if let Benchmark::Host { seed } = benchmark {
+        println!("{:#}", generated::host(seed));
+        return Ok(());
     }
     ensure!(
         tidewater_rig::have_root(),
         "the benchmarks make network namespaces: run them as root"
     );
+    let _workers = LaneWorkers::start(lanes)?;
     let mut report = Report::default();
     let outcome = (0..repeat).try_for_each(|_| match &benchmark {
         Benchmark::Evacuate(options) => evacuate::round(&setup, options, &mut report),
@@ -123,7 +134,7 @@ fn main() -> Result<()> {
         Benchmark::Faults(options) => faults::round(&setup, options, &mut report),
         Benchmark::Restart(options) => restart::round(&setup, options, &mut report),
         Benchmark::LongMove(options) => long_move::round(&setup, options, &mut report),
-        Benchmark::Plot { .. } => unreachable!("plotting is no benchmark"),
+        Benchmark::Plot { .. } | Benchmark::Host { .. } => unreachable!("these measure nothing"),
         Benchmark::Codecs(options) => codecs::round(options, &mut report),
     });
     // The runs before a failure took long, and are still worth having.

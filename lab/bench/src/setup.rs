@@ -3,11 +3,12 @@
 use std::{
     path::{self, PathBuf},
     sync::OnceLock,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use serde_json::Value;
-use tidewater_rig::{Builder, Cluster, Node, Role, Run, built_binary};
+use tidewater_rig::{Builder, Cluster, Node, Role, Run, built_binary, wait_until};
 
 use crate::{
     content::Content,
@@ -256,6 +257,17 @@ impl<'a> Imported<'a> {
             std::fs::hard_link(disk.owners_image()?, &disk.path)?;
         }
         Ok(disk)
+    }
+
+    /// Waits until the agent has computed the image's checksums, which it does in the background after an import.
+    pub(crate) fn await_checksums(&self) -> Result<()> {
+        let tag = format!("disk={} ", self.name);
+        let is_done = |line: &str| {
+            line.contains(&tag) && line.contains("done computing checksums bytes_left=0")
+        };
+        wait_until("an image's checksums", Duration::from_mins(10), || {
+            Ok(self.content.ranges.is_empty() || self.host.log()?.lines().any(is_done))
+        })
     }
 
     /// An NBD guest on the first host that uses that host's own copy, and is refused after a

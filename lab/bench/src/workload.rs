@@ -8,6 +8,7 @@ use tidewater_rig::{Network, Place};
 
 use crate::{
     content::{Content, Layout},
+    generated,
     guest::Job,
     images::Image,
     setup::Setup,
@@ -49,6 +50,8 @@ struct Group {
     size_gib: f64,
     allocated_mib: f64,
     layout: Layout,
+    /// The size of the pieces of a scattered layout. Without it, 1 MiB.
+    piece_kib: Option<u64>,
     compressible_percent: u8,
     /// The realistic image that the disks hold, in place of random bytes.
     image: Option<Image>,
@@ -96,7 +99,14 @@ pub(crate) struct DiskPlan {
 
 impl Workload {
     pub(crate) fn read(path: &Path) -> Result<Self> {
-        let parse = || anyhow::Ok(serde_json::from_str::<Self>(&fs::read_to_string(path)?)?);
+        let parse = || -> Result<Self> {
+            Ok(
+                match path.to_str().and_then(|it| it.strip_prefix("host:")) {
+                    Some(seed) => serde_json::from_value(generated::host(seed.parse()?))?,
+                    None => serde_json::from_str(&fs::read_to_string(path)?)?,
+                },
+            )
+        };
         let workload = parse().with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(
             workload.sources * workload.destinations > 0,
@@ -153,7 +163,14 @@ impl Workload {
         let plan = |(number, group): (usize, &Group)| {
             let size_mib = setup.scaled_mib(group.size_gib * 1024.0);
             let allocated_mib = setup.scaled_mib(group.allocated_mib);
-            let content = Content::new(size_mib, allocated_mib, group.layout, number as u64);
+            let piece_bytes = group.piece_kib.unwrap_or(1024) << 10;
+            let content = Content::in_pieces(
+                size_mib,
+                allocated_mib,
+                group.layout,
+                piece_bytes,
+                number as u64,
+            );
             let per_host = self.drives_per_host();
             let drive_among =
                 |first, hosts| (first + number % hosts) * per_host + number / hosts % per_host;
@@ -184,6 +201,18 @@ impl Workload {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_seed_always_gives_the_same_host_and_that_can_be_read() {
+        for seed in 0..50 {
+            assert_eq!(generated::host(seed), generated::host(seed));
+            assert_ne!(
+                generated::host(seed)["disks"],
+                generated::host(seed + 1)["disks"]
+            );
+            Workload::read(format!("host:{seed}").as_ref()).unwrap();
+        }
+    }
 
     #[test]
     fn every_shipped_workload_can_be_read() {

@@ -63,9 +63,10 @@ impl Bare {
                 .map_or(f64::NAN, |speed| speed.bytes_per_second()))
         };
         // fio can trim only a block device.
-        let guests = plan
-            .iter()
-            .map(|disk| (disk.drive, disk.guest.clone().filter(|job| !job.trims())));
+        let guests = plan.iter().map(|disk| {
+            let job = disk.guest.clone().filter(|job| !job.trims());
+            (disk.drive, job.map(Job::on_whole_file))
+        });
         let copies = (0..drives.len()).map(|drive| {
             let direction = if drive < source_drives {
                 "read"

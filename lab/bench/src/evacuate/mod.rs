@@ -34,7 +34,7 @@ use crate::{
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
-    /// Files such as lab/workloads/crowded.json
+    /// Files such as lab/workloads/crowded.json, or host:SEED for a host that is made up
     #[arg(required = true)]
     workloads: Vec<PathBuf>,
     /// The contenders

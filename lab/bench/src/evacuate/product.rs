@@ -119,6 +119,7 @@ impl<'a> Evacuation<'a> {
             Imported::through(&directory, cluster, &disk.name, node, &disk.content, &[])
         };
         let disks = plan.iter().map(import).collect::<Result<Vec<_>>>()?;
+        disks.iter().try_for_each(Imported::await_checksums)?;
         let protected = || {
             plan.iter()
                 .zip(&disks)

@@ -236,6 +236,7 @@ impl Trial<'_> {
             "destination_written_over_data",
             over_data(course.destinations.written_bytes),
         );
+        figures.cost("source_syncs", course.sources.syncs as f64);
         figures.cost("destination_syncs", course.destinations.syncs as f64);
     }
 

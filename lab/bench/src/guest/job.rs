@@ -28,6 +28,13 @@ impl Job {
         self
     }
 
+    /// The same job on all of a file that stands in for its disk, and may be far smaller.
+    pub(crate) fn on_whole_file(mut self) -> Self {
+        self.0
+            .retain(|option, _| option != "size" && option != "offset");
+        self
+    }
+
     pub(crate) fn writes(&self) -> bool {
         self.text("rw")
             .is_some_and(|rw| rw.contains("write") || rw.contains("rw"))

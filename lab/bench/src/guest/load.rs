@@ -13,9 +13,11 @@ use crate::{
     units::BLOCK,
 };
 
-const KNOWN_OPTIONS: [&str; 10] = [
+const KNOWN_OPTIONS: [&str; 12] = [
     "rw",
     "bs",
+    "bssplit",
+    "offset",
     "iodepth",
     "rate",
     "rwmixread",
@@ -40,7 +42,12 @@ pub(super) enum Step {
 #[derive(Debug)]
 pub(super) struct Load {
     pub(super) depth: usize,
+    /// The size of the largest request. The disk is divided into places of this size, and each request lies in one.
     pub(super) request_bytes: u64,
+    /// Each size of request, and the percentage that has it.
+    sizes: Vec<(u64, u64)>,
+    /// Where the first place begins.
+    start: u64,
     mix: Mix,
     offsets: Offsets,
     /// The pace of reads, of writes and of trims.
@@ -66,7 +73,7 @@ enum Mix {
 #[derive(Clone, Copy, Debug, Default)]
 struct Pace {
     /// Zero if there is no limit.
-    seconds_per_request: f64,
+    seconds_per_byte: f64,
     due_seconds: f64,
 }
 
@@ -98,8 +105,21 @@ impl Load {
             bail!("a vhost-user guest does not know fio's option `{option}`: use --guests nbd");
         }
         let number = |option, default| job.text(option).map_or(Ok(default), |text| amount(&text));
-        let size_bytes = number("size", size_bytes)?.min(size_bytes);
-        let request_bytes = number("bs", BLOCK)?;
+        let sizes = match job.text("bssplit") {
+            Some(text) => pairs(&text).context("give bssplit as SIZE/PERCENT:SIZE/PERCENT")?,
+            None => vec![(number("bs", BLOCK)?, 100)],
+        };
+        let request_bytes = sizes.iter().map(|it| it.0).max().unwrap_or(0);
+        let start = match job
+            .text("offset")
+            .as_deref()
+            .and_then(|it| it.strip_suffix('%'))
+        {
+            Some(percent) => size_bytes / 100 * amount(percent)?,
+            None => number("offset", 0)?,
+        };
+        let start = start - start % request_bytes.max(1);
+        let size_bytes = number("size", size_bytes)?.min(size_bytes.saturating_sub(start));
         ensure!(
             (1..=size_bytes).contains(&request_bytes),
             "the guest's requests do not fit its disk"
@@ -115,11 +135,17 @@ impl Load {
             },
             _ => bail!("a vhost-user guest does not know `rw={pattern}`: use --guests nbd"),
         };
+        ensure!(
+            sizes.len() == 1 || pattern.starts_with("rand"),
+            "a vhost-user guest knows bssplit only for random requests"
+        );
         let mut random = fastrand::Rng::with_seed(seed);
         let order = match (pattern.starts_with("rand"), number("norandommap", 0)?) {
             (false, _) => Order::Sequential,
             (true, _) if let Some(text) = job.text("random_distribution") => Order::Zoned(
-                zones(&text).context("a vhost-user guest knows only `zoned:` distributions")?,
+                text.strip_prefix("zoned:")
+                    .and_then(pairs)
+                    .context("a vhost-user guest knows only `zoned:` distributions")?,
             ),
             (true, 0) => Order::Shuffled {
                 key: random.u64(..),
@@ -129,6 +155,8 @@ impl Load {
         Ok(Self {
             depth: number("iodepth", 1)?.max(1).try_into()?,
             request_bytes,
+            sizes,
+            start,
             mix,
             offsets: Offsets {
                 order,
@@ -137,7 +165,7 @@ impl Load {
                 queue: 0,
                 queues: job.queues()?,
             },
-            paces: paces(&job.text("rate").unwrap_or_default(), request_bytes)?,
+            paces: paces(&job.text("rate").unwrap_or_default())?,
             writes_per_flush: number("fsync", 0)?,
             writes: 0,
             upcoming: VecDeque::new(),
@@ -153,26 +181,45 @@ impl Load {
     pub(super) fn next_step(&mut self) -> Step {
         if self.upcoming.is_empty() {
             let own = self.offsets.next_index(&mut self.random);
-            let offset = (own * self.offsets.queues + self.offsets.queue) * self.request_bytes;
+            let place = own * self.offsets.queues + self.offsets.queue;
+            let length = self.next_length();
+            let offset = self.start + place * self.request_bytes;
             match self.mix {
-                Mix::Only(kind) => self.plan(kind, offset),
+                Mix::Only(kind) => self.plan(kind, offset, length),
                 Mix::ReadsAndWrites { read_percent } => {
                     let kind = self.read_or_write(read_percent);
-                    self.plan(kind, offset);
+                    self.plan(kind, offset, length);
                 }
                 Mix::TrimThenWrite => {
-                    self.plan(Kind::Trim, offset);
-                    self.plan(Kind::Write, offset);
+                    self.plan(Kind::Trim, offset, length);
+                    self.plan(Kind::Write, offset, length);
                 }
             }
         }
         self.upcoming.pop_front().expect("a step was planned")
     }
 
+    /// Whether all requests have the same size.
+    pub(super) fn is_uniform(&self) -> bool {
+        self.sizes.len() == 1
+    }
+
+    fn next_length(&mut self) -> u64 {
+        if self.is_uniform() {
+            return self.request_bytes;
+        }
+        let (draw, mut total) = (self.random.u64(..100), 0);
+        let drawn = self.sizes.iter().find(|(_, percent)| {
+            total += percent;
+            draw < total
+        });
+        drawn.map_or(self.request_bytes, |it| it.0)
+    }
+
     /// As in fio, the rates decide the mix if both directions have one.
     fn read_or_write(&mut self, read_percent: u64) -> Kind {
         let [reads, writes, _] = self.paces;
-        let is_read = if reads.seconds_per_request > 0.0 && writes.seconds_per_request > 0.0 {
+        let is_read = if reads.seconds_per_byte > 0.0 && writes.seconds_per_byte > 0.0 {
             reads.due_seconds <= writes.due_seconds
         } else {
             self.random.u64(..100) < read_percent
@@ -180,17 +227,17 @@ impl Load {
         if is_read { Kind::Read } else { Kind::Write }
     }
 
-    fn plan(&mut self, kind: Kind, offset: u64) {
+    fn plan(&mut self, kind: Kind, offset: u64, length: u64) {
         let pace = &mut self.paces[kind as usize];
         self.upcoming.push_back(Step::Request {
             request: Request {
                 kind,
                 offset,
-                length: self.request_bytes,
+                length,
             },
             due_seconds: pace.due_seconds,
         });
-        pace.due_seconds += pace.seconds_per_request;
+        pace.due_seconds += pace.seconds_per_byte * length as f64;
         if kind == Kind::Write {
             self.writes += 1;
             if self.writes.is_multiple_of(self.writes_per_flush) {
@@ -223,13 +270,13 @@ impl Offsets {
     }
 }
 
-/// Reads fio's `zoned:50/1:50/99`.
-fn zones(text: &str) -> Option<Vec<(u64, u64)>> {
-    let zone = |text: &str| {
-        let (requests, size) = text.split_once('/')?;
-        Some((requests.parse().ok()?, size.parse().ok()?))
+/// Reads a list such as `50/1:50/99` or `4k/70:64k/30`.
+fn pairs(text: &str) -> Option<Vec<(u64, u64)>> {
+    let pair = |text: &str| {
+        let (first, second) = text.split_once('/')?;
+        Some((amount(first).ok()?, amount(second).ok()?))
     };
-    text.strip_prefix("zoned:")?.split(':').map(zone).collect()
+    text.split(':').map(pair).collect()
 }
 
 /// A permutation of `0..count`. It permutes the next power of two, and repeats that until the
@@ -249,13 +296,13 @@ fn shuffled(mut index: u64, count: u64, key: u64) -> u64 {
 }
 
 /// Reads fio's `rate=READS,WRITES,TRIMS`, whose last value also stands for those left out.
-fn paces(rates: &str, request_bytes: u64) -> Result<[Pace; 3]> {
+fn paces(rates: &str) -> Result<[Pace; 3]> {
     let rates: Vec<_> = rates.split(',').collect();
     let mut paces = [Pace::default(); 3];
     for (position, pace) in paces.iter_mut().enumerate() {
         let rate = rates[position.min(rates.len() - 1)];
         if !rate.is_empty() && amount(rate)? > 0 {
-            pace.seconds_per_request = request_bytes as f64 / amount(rate)? as f64;
+            pace.seconds_per_byte = 1.0 / amount(rate)? as f64;
         }
     }
     Ok(paces)
@@ -321,6 +368,24 @@ mod tests {
         let is_hot = |step: &Step| matches!(step, Step::Request { request, .. } if request.offset < 100 * BLOCK);
         let hot = steps(&job, 1000).take(10_000).filter(is_hot).count();
         assert!((7800..8200).contains(&hot), "{hot}");
+    }
+
+    #[test]
+    fn requests_have_each_size_in_its_share_and_begin_at_the_offset() {
+        let job = Job::new("randwrite", "4k", 1)
+            .with("bssplit", "4k/75:16k/25")
+            .with("offset", "400k");
+        let mut large = 0;
+        for step in steps(&job, 1000).take(10_000) {
+            let Step::Request { request, .. } = step else {
+                panic!("the job has no flushes")
+            };
+            assert!(
+                request.offset >= 100 * BLOCK && request.offset + request.length <= 1000 * BLOCK
+            );
+            large += u32::from(request.length == 4 * BLOCK);
+        }
+        assert!((2300..2700).contains(&large), "{large}");
     }
 
     #[test]

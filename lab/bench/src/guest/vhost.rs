@@ -15,6 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blkio::{Blkio, Blkioq, Errno, MemoryRegion, ReqFlags};
+use tidewater_device::SECTOR_BYTES;
 use tidewater_rig::{TIMEOUT, percentile, wait_until};
 
 use super::{
@@ -63,6 +64,8 @@ struct Entry {
     sent: f64,
     /// NaN unless it succeeded.
     latency_seconds: f32,
+    /// In sectors.
+    length: u16,
     kind: Kind,
 }
 
@@ -148,7 +151,7 @@ impl Guest {
         let request = |entry: &Entry| Request {
             kind: entry.kind,
             offset: entry.offset,
-            length: log.request_bytes,
+            length: entry.bytes(),
         };
         let changes = log.entries.iter().filter(|entry| entry.kind != Kind::Read);
         let binding = log
@@ -158,7 +161,7 @@ impl Guest {
         let completions = log.succeeded().map(|entry| Completion {
             at: log.began + entry.sent + f64::from(entry.latency_seconds),
             latency_seconds: entry.latency_seconds.into(),
-            bytes: log.request_bytes,
+            bytes: entry.bytes(),
             is_write: entry.kind == Kind::Write,
         });
         let timeline = Timeline::new(completions.collect(), log.seconds, 0.0)?;
@@ -184,6 +187,10 @@ pub(super) fn measure(
     at_end: impl FnOnce() -> Result<()>,
 ) -> Result<Speed> {
     let mut drivers = Driver::connect(socket, job, Payload::Tagged, fastrand::u64(..))?;
+    ensure!(
+        drivers[0].load.is_uniform(),
+        "only a recorded guest knows bssplit"
+    );
     in_parallel(&mut drivers, |it| {
         it.run(|elapsed| elapsed >= seconds as f64)
     })?;
@@ -209,6 +216,12 @@ pub(super) fn measure(
     })
 }
 
+impl Entry {
+    fn bytes(&self) -> u64 {
+        u64::from(self.length) * SECTOR_BYTES
+    }
+}
+
 impl Log {
     fn succeeded(&self) -> impl Iterator<Item = &Entry> {
         self.entries
@@ -229,6 +242,10 @@ impl Driver {
         let mut parts = Vec::new();
         for (number, queue) in (0..).zip(connection.start().with_context(refused)?.queues) {
             let load = Load::new(job, size_bytes, seed ^ number)?.on_queue(number);
+            ensure!(
+                load.request_bytes / SECTOR_BYTES <= u16::MAX.into(),
+                "a request must be smaller than 32 MiB"
+            );
             let buffer_count = load.depth.max(READ_BACK_DEPTH) as u64;
             let buffer_bytes = (buffer_count * load.request_bytes).next_multiple_of(BLOCK);
             let buffers = connection.alloc_mem_region(index(buffer_bytes))?;
@@ -350,7 +367,7 @@ impl Driver {
             });
             return self.queue.flush(slot, flags);
         };
-        let start = (self.buffers.addr + slot * index(length)) as *mut u8;
+        let start = (self.buffers.addr + slot * index(self.load.request_bytes)) as *mut u8;
         match kind {
             Kind::Read => self.queue.read(offset, start, index(length), slot, flags),
             Kind::Trim => self.queue.discard(offset, length, slot, flags),
@@ -372,6 +389,8 @@ impl Driver {
             offset,
             sent,
             latency_seconds: f32::NAN,
+            length: u16::try_from(length / SECTOR_BYTES)
+                .expect("the largest size has been checked"),
             kind,
         });
     }
