@@ -5,7 +5,21 @@ import sys
 
 sys.path[:0] = [os.path.join(os.path.dirname(os.path.abspath(__file__)), it) for it in ('..', '../findings')]
 import in_place
-from cluster import IMPORTS, IS_CONTROL, MIB, ROOT, agent, await_, connect, image, mount, sh, start, tw, verdict
+from cluster import (
+    IMPORTS,
+    IS_CONTROL,
+    MIB,
+    ROOT,
+    agent,
+    await_,
+    connect,
+    image,
+    mount,
+    sh,
+    start,
+    tw,
+    verdict,
+)
 
 sh('truncate -s 1G device && mkfs.ext4 -q -m 0 device'); mount('ash', '-o loop device'); agent('ash', IMPORTS); start()
 path, data = f'{ROOT}/ash/db.raw', os.urandom(MIB)
