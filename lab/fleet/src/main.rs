@@ -3,6 +3,7 @@
 //! A broken promise fails the run. A figure that misses its target is marked, and
 //! fails the run only under `--strict`, since it depends on the machine.
 
+mod alert_log;
 mod churn;
 mod cost;
 mod evacuation;

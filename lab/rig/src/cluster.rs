@@ -106,6 +106,11 @@ impl Cluster {
             .issue(role, name, None)
     }
 
+    /// The cluster's authority, if it uses TLS.
+    pub fn authority(&self) -> Option<&Authority> {
+        self.authority.as_ref()
+    }
+
     /// See [`Authority::renew_guest`].
     pub fn renew_guest(&self, disk: &str) -> Result<PathBuf> {
         let authority = self.authority.as_ref().context("the cluster is insecure")?;

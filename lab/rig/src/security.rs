@@ -42,6 +42,11 @@ impl Authority {
         })
     }
 
+    /// The directory that `tls init` has made.
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
     /// Issues a certificate, and returns the directory to pass to `--tls`. A server needs its
     /// address in `at`. Asking again for the same role and name returns the same directory.
     pub fn issue(&self, role: &str, name: &str, at: Option<Ipv4Addr>) -> Result<PathBuf> {

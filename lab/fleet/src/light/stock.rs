@@ -5,6 +5,8 @@ use anyhow::{Context, Result};
 use tidewater_api::AddStandby;
 use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, HostName};
 use tidewater_registry::Transaction;
+use tidewater_rig::Cluster;
+use tidewater_transport::Security;
 
 use super::HOSTS_PER_RACK;
 use crate::guest::{BLOCK_BYTES, Guest};
@@ -16,12 +18,16 @@ const HOSTS_AT_ONCE: usize = 100;
 /// Gives each of `hosts` its disks, and one disk in [`STANDBY_STRIDE`] a standby in another rack.
 pub(crate) async fn stock(
     population: &mut Population,
-    store: &str,
+    cluster: &Cluster,
     hosts: &[HostName],
 ) -> Result<()> {
+    let tls = match cluster.authority() {
+        Some(_) => Security::load(cluster.issue("controller", "stock")?)?.store_client_config(),
+        None => None,
+    };
     let (client, registry) = (
         population.client.clone(),
-        tidewater_registry::open(store, None).await?,
+        tidewater_registry::open(&cluster.store(), tls).await?,
     );
     let first = population.disks_for(&hosts[..1])?.swap_remove(0);
     client.create_disk(&first).await?;
