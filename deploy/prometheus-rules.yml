@@ -16,7 +16,7 @@ groups:
         annotations:
           summary: The standby of {{ $labels.disk }} is more than 5 s behind.
       - alert: TidewaterDataAtRisk
-        expr: max by (kind) (cluster:tidewater_alerts{kind=~"copy_.*|failover_held_back|drive_unavailable|disk_waiting|standby_lost|standby_reseeding|registry_unhealthy|revocation_lost"}) > 0
+        expr: max by (kind) (cluster:tidewater_alerts{kind=~"copy_.*|hosts_silent|failover_held_back|drive_unavailable|disk_waiting|standby_lost|standby_reseeding|registry_unhealthy|revocation_lost"}) > 0
         labels:
           severity: critical
         annotations:

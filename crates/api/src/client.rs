@@ -551,6 +551,11 @@ impl Client {
         self.send_without_body(Method::GET, "/v1/alerts").await
     }
 
+    /// The same, with an alert for each host and standby for which a `hosts_silent` stands.
+    pub async fn all_alerts(&self) -> ClientResult<Vec<Alert>> {
+        (self.send_without_body(Method::GET, "/v1/alerts?all=true")).await
+    }
+
     /// Waits up to about 20 seconds for events later than the cursor `after`.
     pub async fn events(&self, after: Option<&str>) -> ClientResult<Events> {
         let query = |request: RequestBuilder| request.query(&[("after", after)]);

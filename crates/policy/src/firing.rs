@@ -7,6 +7,8 @@ use tidewater_api::AlertKind;
 use tidewater_cluster::fleet::AlertKey;
 use tidewater_ownership::{DiskRecord, HostName};
 
+use crate::monitoring::silence::Silences;
+
 /// How long before a certificate expires its alert starts. A month is a judgement.
 const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 
@@ -18,6 +20,8 @@ pub struct Firing {
     pub commands: BTreeMap<AlertKey, String>,
     /// The hosts whose checks have raised some of the alerts. Those may name other hosts.
     pub raised_by: Vec<HostName>,
+    /// The hosts that share an alert.
+    pub silences: Silences,
 }
 
 impl Firing {

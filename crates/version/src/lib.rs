@@ -106,6 +106,9 @@ impl Version {
     /// The first version in which a revocation by name bars that name.
     pub const BARRED_NAMES: Self = Self(12);
 
+    /// The first version in which hosts that fall silent together share an alert.
+    pub const SILENT_GROUPS: Self = Self(12);
+
     /// The first version in which the registry keeps the time of a host's removal.
     pub const DATED_REMOVALS: Self = Self(12);
 

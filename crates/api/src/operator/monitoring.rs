@@ -47,6 +47,8 @@ pub enum AlertKind {
     HostSpaceLow,
     /// A host's patch has failed, or the host was not back in time. It has been cordoned.
     PatchFailed,
+    /// Most hosts of a rack, or many of the fleet, have stopped reporting together, so their standbys' lag is unknown.
+    HostsSilent,
     /// A host has stopped reporting.
     HostDown,
     /// So many hosts are silent that none of them is failed over automatically.
@@ -130,6 +132,7 @@ impl AlertKind {
         Self::HostFull,
         Self::HostSpaceLow,
         Self::PatchFailed,
+        Self::HostsSilent,
         Self::HostDown,
         Self::FailoverHeldBack,
         Self::DriveUnavailable,
@@ -229,6 +232,15 @@ pub struct Events {
     /// Whether some events are lost, because the reader fell behind or the leader changed. The
     /// reader should then list what it follows again.
     pub missed: bool,
+}
+
+/// The query of a request for alerts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AlertFilter {
+    /// Also list each host and standby for which a `hosts_silent` stands, as an alert of its own.
+    #[serde(default)]
+    pub all: bool,
 }
 
 /// The query of a request for events.

@@ -45,6 +45,10 @@ impl Attention {
         }
     }
 
+    pub(super) fn host_count(&self) -> usize {
+        self.by_date.len()
+    }
+
     /// The hosts that have made no report which is known to be from `moment` or later.
     pub fn unheard_since(&self, moment: Seconds) -> impl Iterator<Item = &HostName> {
         let earlier = self

@@ -23,6 +23,7 @@ mod previews;
 mod roll_calls;
 mod rollouts;
 mod shortage;
+mod silences;
 mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -61,6 +62,7 @@ use self::roll_calls::RollCalls;
 pub use self::roll_calls::{OpenRollCall, RollCallSubject, has_failed_to_open};
 pub use self::rollouts::{Forecast, Hindrance, Inspection, Outlook};
 pub use self::shortage::{figures, shortage};
+pub use self::silences::{SilentGroup, SilentGroups};
 pub use self::volumes::CINDER_UP_SECONDS;
 use crate::clock;
 use crate::store::{Catalog, Ending};
@@ -75,9 +77,8 @@ const FINAL_STATS_TIMEOUT: SignedDuration = SignedDuration::from_secs(60);
 /// This many periods of [`HEARING_SECONDS`] are longer than [`UP_SECONDS`].
 const LISTENING_PERIODS_KEPT: usize = 4;
 
-/// First reports are pouring in if more than this many hosts have sent theirs within [`HEARING_SECONDS`]. A smaller
-/// fleet is heard within that time. It is a judgement.
-const POURING_HOSTS: usize = 64;
+/// A new leader hears a fleet of up to this many hosts within [`HEARING_SECONDS`]. It is a judgement.
+const SMALL_FLEET_HOSTS: usize = 64;
 /// A new leader of 10,000 hosts has needed 34 s to hear them all.
 const GATHERING_SECONDS_MAX: Seconds = 60.0;
 
@@ -102,6 +103,8 @@ pub struct Fleet {
     clock: u64,
     /// The zero of that clock.
     started: Instant,
+    /// The time to which a test has set that clock, which then stands still.
+    set_time: Option<Duration>,
     /// Since when this process has been able to receive reports without interruption.
     pub listening_since: Seconds,
     /// The latest earlier periods in which it listened for long enough to hear every host that was up.
@@ -115,8 +118,10 @@ pub struct Fleet {
     /// When a host last proved an upgrade or a revocation that the registry lacked.
     pub reminded_at: Seconds,
     pub hosts: HashMap<HostName, HostStatus>,
-    /// When each host first sent this leader a report that it could date, early in its term.
-    first_dated: Vec<Seconds>,
+    /// How many hosts have sent this leader a report that it could date, and when the last of them first did.
+    first_dated: (usize, Seconds),
+    /// When each host was registered whose first report has yet to be applied.
+    joining: HashMap<HostName, Seconds>,
     pub attention: attention::Attention,
     /// For each name of a disk, the hosts whose last reports have guests of it.
     guest_hosts: HashMap<DiskName, BTreeSet<HostName>>,
@@ -179,6 +184,8 @@ pub struct Fleet {
     pub alerts: BTreeMap<AlertKey, Alert>,
     /// Those of them that began before this leader was listening, and that it has yet to judge.
     pub unchecked_alerts: BTreeSet<AlertKey>,
+    /// The hosts for which those of the kind `hosts_silent` stand.
+    pub silent_groups: SilentGroups,
     /// What is wrong with the store, once this leader has found that out.
     pub registry_troubles: Option<Vec<String>>,
     /// Whether the last push to each Alertmanager has succeeded.
@@ -287,6 +294,7 @@ impl Fleet {
         Self {
             clock,
             started: Instant::now(),
+            set_time: None,
             listening_since: 0.0,
             listened: VecDeque::new(),
             last_awake: 0.0,
@@ -294,7 +302,8 @@ impl Fleet {
             generation_since: 0.0,
             reminded_at: 0.0,
             hosts: HashMap::new(),
-            first_dated: Vec::new(),
+            first_dated: (0, 0.0),
+            joining: HashMap::new(),
             attention: attention::Attention::new(catalog),
             newly_queued: progress.keys().copied().collect(),
             unmarked: catalog.index.protected.clone(),
@@ -329,6 +338,7 @@ impl Fleet {
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),
             unchecked_alerts: BTreeSet::new(),
+            silent_groups: SilentGroups::new(),
             registry_troubles: None,
             pushes_succeed: HashMap::new(),
             events: EventLog::new(clock, catalog),
@@ -382,13 +392,13 @@ impl Fleet {
         self.elapsed().as_secs_f64()
     }
 
-    /// Moves the clock ahead, so that a test need not wait.
+    /// Moves the clock ahead and stops it, so that a test need not wait, and its own speed does not matter.
     pub fn skip_time(&mut self, time: Duration) {
-        self.started -= time;
+        self.set_time = Some(self.elapsed() + time);
     }
 
     fn elapsed(&self) -> Duration {
-        suspension::time_between(self.started, Instant::now())
+        (self.set_time).unwrap_or_else(|| suspension::time_between(self.started, Instant::now()))
     }
 
     /// Detects that this process was paused, and so received no reports. The leader's loops call it
@@ -419,7 +429,8 @@ impl Fleet {
     /// leader is left out of a host's silence, but does not make that begin again.
     pub fn is_known_down(&self, host: &HostName, now: Seconds) -> bool {
         let status = self.hosts.get(host);
-        if status.is_some_and(|status| now - status.alive_at < UP_SECONDS) {
+        let alive_at = (status.map(|it| it.alive_at)).or_else(|| self.joining.get(host).copied());
+        if alive_at.is_some_and(|at| now - at < UP_SECONDS) {
             return false;
         }
         let heard = status.map_or(0.0, |status| status.received);
@@ -427,6 +438,11 @@ impl Fleet {
         let listening = now - self.listening_since;
         let earlier: Seconds = self.listened.iter().map(silence).sum();
         listening >= HEARING_SECONDS && listening + earlier >= UP_SECONDS
+    }
+
+    /// Notes that `host` has just been registered. The report that led to that is applied only afterwards.
+    pub fn note_joining(&mut self, host: &HostName) {
+        self.joining.insert(host.clone(), self.now());
     }
 
     /// Whether `report` echoes a receipt from this leader, and so can answer a roll call.
@@ -472,11 +488,13 @@ impl Fleet {
         )
     }
 
-    /// Whether a large fleet's first reports to this leader are still pouring in, so that a missing one means nothing.
+    /// Whether a large fleet's first reports to this leader are still coming in, so that a missing one means little.
     pub fn is_still_gathering(&self, now: Seconds) -> bool {
-        now < GATHERING_SECONDS_MAX
-            && (self.first_dated.iter().rev().nth(POURING_HOSTS))
-                .is_some_and(|at| now - at < HEARING_SECONDS)
+        let ((heard, last_at), all) = (self.first_dated, self.attention.host_count());
+        all > SMALL_FLEET_HOSTS
+            && heard < all
+            && now < GATHERING_SECONDS_MAX
+            && (now - last_at < HEARING_SECONDS || (2 * heard < all && now < UP_SECONDS))
     }
 
     /// Whether reports have kept arriving for the last [`UP_SECONDS`]. If not, this leader may be the one that is cut off.
@@ -495,9 +513,10 @@ impl Fleet {
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
             return;
         }
-        if now < GATHERING_SECONDS_MAX && previous.is_none_or(|it| it.measured.is_none()) {
-            self.first_dated.extend(measured.map(|_| now));
+        if measured.is_some() && previous.is_none_or(|it| it.measured.is_none()) {
+            self.first_dated = (self.first_dated.0 + 1, now);
         }
+        self.joining.remove(host);
         self.attention.compare(host, previous, &report, now);
         let calls = &mut self.roll_calls;
         calls.latest_seen = calls.latest_seen.max(report.seen);
@@ -872,6 +891,7 @@ impl Fleet {
             self.roll_calls.remove(host, &status);
         }
         self.announced_up.remove(host);
+        self.joining.remove(host);
         self.set_libvirt(host, None)
     }
 

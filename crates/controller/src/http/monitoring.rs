@@ -10,11 +10,12 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use tidewater_api::agent::RegistryMark;
 use tidewater_api::{
-    Alert, AlertKind, Event, EventCursor, EventFilter, EventPeriod, Events, Page, Paging, Status,
-    Whoami,
+    Alert, AlertFilter, AlertKind, Event, EventCursor, EventFilter, EventPeriod, Events, Page,
+    Paging, Status, Whoami,
 };
 use tidewater_cluster::fleet::{EventLog, HEARING_SECONDS};
 use tidewater_cluster::{ApiError, ApiResult};
+use tidewater_policy::monitoring::silence;
 use tidewater_policy::{capacity, events, views};
 use utoipa_axum::routes;
 
@@ -74,8 +75,9 @@ async fn status(State(controller): Shared) -> Reply<Status> {
 }
 
 /// The alerts that are firing now.
-#[utoipa::path(get, path = "/v1/alerts", tag = "monitoring", responses((status = OK, body = [Alert])))]
-async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
+#[utoipa::path(get, path = "/v1/alerts", tag = "monitoring", params(AlertFilter),
+    responses((status = OK, body = [Alert])))]
+async fn alerts(State(controller): Shared, Query(filter): Query<AlertFilter>) -> Reply<Vec<Alert>> {
     // A new leader must listen for long enough to notice silent hosts. Otherwise it would show no
     // alerts for them. But a lag alert is promised sooner than that. It waits only for the command
     // of a disk that the last leader has left waiting.
@@ -88,7 +90,9 @@ async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
         let mut unchecked = cluster.fleet.unchecked_alerts.iter();
         let has_listened = cluster.seconds_listening() >= HEARING_SECONDS
             && !unchecked.any(|(kind, ..)| *kind == AlertKind::DiskWaiting);
-        (has_listened && kinds.any(|kind| kind == AlertKind::StandbyLag)).then_some(())
+        (has_listened
+            && kinds.any(|it| matches!(it, AlertKind::StandbyLag | AlertKind::HostsSilent)))
+        .then_some(())
     });
     tokio::select! {
         biased;
@@ -96,8 +100,10 @@ async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
         () = has_lag_alert => {}
     }
     crate::state_lock::blocking(|| refresh_alerts(&controller));
-    let alerts = controller.read(|cluster| Vec::from_iter(cluster.fleet.alerts.values().cloned()));
-    Ok(Json(alerts))
+    Ok(Json(controller.read(|cluster| match filter.all {
+        true => silence::unfolded(cluster),
+        false => Vec::from_iter(cluster.fleet.alerts.values().cloned()),
+    })))
 }
 
 /// The events after a cursor, once there are any or after 20 seconds.

@@ -25,6 +25,8 @@ const PROMETHEUS: u16 = 29090;
 const ALERTMANAGER: u16 = 29093;
 /// These die. They are more than a quarter of the hosts, which holds failovers back.
 const DYING: [&str; 4] = ["dead-1", "dead-2", "dead-3", "dead-4"];
+/// These die too, and are a whole rack.
+const RACK: [&str; 5] = ["dark-1", "dark-2", "dark-3", "dark-4", "dark-5"];
 const LIVING: [&str; 7] = [
     "full", "low", "slow", "reset", "rebooted", "failed", "untaken",
 ];
@@ -81,8 +83,9 @@ fn start_monitors(cluster: &Cluster) -> [Child; 2] {
 
 /// Makes what the faults need. Each disk is named after what is to go wrong with it.
 async fn prepare(cluster: &mut Cluster) {
-    for host in LIVING.into_iter().chain(DYING) {
-        let mut agent = Agent::new(host, "c", cluster.new_client(&cluster.security));
+    for host in LIVING.into_iter().chain(DYING).chain(RACK) {
+        let rack = if RACK.contains(&host) { "d" } else { "c" };
+        let mut agent = Agent::new(host, rack, cluster.new_client(&cluster.security));
         agent.start();
         cluster.agents.insert(host, agent);
         until(async || {
@@ -275,7 +278,7 @@ async fn spoil(cluster: &mut Cluster) {
         .unwrap()
         .error_for_status()
         .unwrap();
-    for host in DYING {
+    for host in DYING.into_iter().chain(RACK) {
         cluster.agent(host).stop().await;
     }
     cluster.agent("rebooted").reboot().await;
@@ -415,7 +418,7 @@ async fn every_kind_of_alert_is_in_every_outlet_and_keeps_its_time_under_the_nex
     for host in cluster
         .agents
         .keys()
-        .filter(|it| !DYING.contains(it) && **it != "failed")
+        .filter(|it| !DYING.contains(it) && !RACK.contains(it) && **it != "failed")
     {
         cluster.client.cordon_host(&name(host)).await.unwrap();
     }

@@ -17,10 +17,11 @@ use tidewater_ownership::{
 
 use super::guest_alerts::{check_guests, check_machines};
 use super::planned;
+use super::silence::Silences;
 use crate::checks::explain_wait;
 use crate::facts::standbys::{
     awaits_confirmation, awaits_successor, is_caught_up, is_lag_reported, is_limping, is_seeding,
-    measured_lag, standby_error,
+    measured_lag, standby_error, standby_report,
 };
 use crate::facts::units;
 use crate::firing::Firing;
@@ -130,7 +131,10 @@ fn check_disputed_names(cluster: &Cluster, firing: &mut Firing) {
 /// Checks every alert except those of [`check_hosts`] and [`check_standbys`]. `own_expiry` is when this
 /// controller's certificate expires.
 pub fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
-    let mut firing = Firing::default();
+    let mut firing = Firing {
+        silences: Silences::find(cluster),
+        ..Firing::default()
+    };
     firing.about_certificate(None, "the leading controller", own_expiry);
     firing.about_registry(
         cluster
@@ -413,7 +417,10 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
         cluster.is_off_on_purpose(host)
             && (!has_failed() || cluster.catalog.rollouts.explain_silence(host))
     };
-    if cluster.is_known_down(host) && !is_expected() {
+    if cluster.is_known_down(host)
+        && !is_expected()
+        && !(firing.silences).stand_in(cluster, AlertKind::HostDown, &[host])
+    {
         let mut message = format!(
             "{host} has stopped reporting. Check its agent and its network{}",
             advice_for_owned_disks(cluster, host)
@@ -617,7 +624,19 @@ fn check_standby(
         || is_lag_reported(cluster, record);
     let lag_seconds = lag_seconds(cluster, record, standby);
     let is_late = counts && could_tell && lag_seconds > limit;
-    if is_late {
+    // The lag of a disk that nobody has written to is only the time for which its stream has been silent.
+    let is_known = || {
+        let report = standby_report(cluster, record, standby);
+        let owned = cluster.copy_report(&record.owner);
+        report.is_some_and(|it| {
+            it.lag_seconds.is_some_and(|lag| lag > limit)
+                && (it.bytes_remaining > 0 || owned.is_none_or(|own| own.furthest > it.durable))
+        })
+    };
+    let is_shared = is_late
+        && !(is_firing || is_known() || planned::is_planned(cluster, &key))
+        && (firing.silences).stand_in(cluster, AlertKind::StandbyLag, &[owner, host]);
+    if is_late && !is_shared {
         let also = match record.needs_common_point() {
             true => ", and that the VM's disks are on one host and its standbys on another",
             false => "",
@@ -641,8 +660,9 @@ fn check_standby(
     // does.
     let is_lasting = has_error || is_late || !(is_seeded || awaits_successor(cluster, record));
     let key = (AlertKind::StandbyError, key.1, key.2);
-    let is_expected =
-        planned::is_standby_away(cluster, record) && !cluster.fleet.alerts.contains_key(&key);
+    let is_explained = is_shared || (is_late && firing.silences.includes(cluster, host));
+    let is_expected = (planned::is_standby_away(cluster, record) || (is_explained && !has_error))
+        && !cluster.fleet.alerts.contains_key(&key);
     if let Some(error) = standby_error(cluster, record, standby)
         && is_lasting
         && !is_expected

@@ -120,6 +120,9 @@ fn apply_host_change(
         wakeups.hosts.extend(neighbours.cloned());
         state.fleet.attention.address_changes += 1;
     }
+    if before.is_none() {
+        state.fleet.note_joining(&name);
+    }
     wakeups.every_host |= state.fleet.follow_host(&state.catalog, &name);
     wakeups.hosts.insert(name);
 }

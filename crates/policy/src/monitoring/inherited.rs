@@ -45,6 +45,7 @@ pub fn can_judge(cluster: &Cluster, (kind, disk, host): &AlertKey) -> bool {
         PatchFailed | RolloutHalted | CopyKept | CopyDiffers | StandbySharesRack => true,
         HostDown | HostFull | HostSpaceLow | HostOvercommitted | DriveUnavailable
         | GuestFailing | SecondWriter => knows_hosts,
+        HostsSilent => cluster.seconds_listening() >= UP_SECONDS,
         CertificateExpiry if host.is_none() => cluster.fleet.registry_troubles.is_some(),
         // These outlast the death of their host, so only its report ends them.
         CertificateExpiry | DriveShared => host.is_none_or(|it| cluster.host_status(it).is_some()),

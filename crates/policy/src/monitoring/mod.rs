@@ -7,6 +7,7 @@ pub mod events;
 mod guest_alerts;
 mod inherited;
 mod planned;
+pub mod silence;
 pub mod watchlist;
 
 pub use self::alerts::{check_hosts, check_standbys, firing};

@@ -75,7 +75,11 @@ pub(crate) enum OperatorCommand {
     #[command(subcommand)]
     Upgrade(upgrades::UpgradeCommand),
     /// List the alerts that are firing now
-    Alerts,
+    Alerts {
+        /// Also list each host and standby for which a `hosts_silent` stands
+        #[arg(long)]
+        all: bool,
+    },
     /// Print what happens in the cluster, or what has happened
     Events(events::Follow),
 }
@@ -97,7 +101,8 @@ impl OperatorCommand {
             Self::Backup(command) => command.run(client, output).await,
             Self::Failover(command) => command.run(client, output).await,
             Self::Upgrade(command) => command.run(client, output).await,
-            Self::Alerts => output.show(&client.alerts().await?),
+            Self::Alerts { all: false } => output.show(&client.alerts().await?),
+            Self::Alerts { all: true } => output.show(&client.all_alerts().await?),
             Self::Events(command) => command.run(client, output).await,
         }
     }

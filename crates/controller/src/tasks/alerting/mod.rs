@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use tidewater_cluster::Cluster;
 use tidewater_cluster::reading::Reader;
 use tidewater_policy::monitoring::watchlist::{self, Watchlist};
-use tidewater_policy::monitoring::{self, can_judge, events};
+use tidewater_policy::monitoring::{self, can_judge, events, silence};
 use tidewater_policy::placement;
 use tidewater_policy::power_off::control_plane;
 use tokio::time::sleep;
@@ -113,6 +113,7 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     });
     let mut state = controller.state.write();
     if state.leading && state.fleet.stamp().clock == clock {
+        state.fleet.silent_groups = silence::raise(&state.current(), &mut firing);
         list.carry_over(&mut state, &firing);
         events::set_alerts(&mut state, firing, &judged);
     }
