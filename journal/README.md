@@ -73,6 +73,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | file | subject |
 | --- | --- |
 | [rollout](rollout.md) | how a rollout is stored, what `ready` means, and how each host is patched once |
+| [rollout-waves](rollout-waves.md) | why waves are not stored, what ends a soak, and how the operator's check is awaited |
 | [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
 | [patch-baselines-and-holds](patch-baselines-and-holds.md) | what "done" is measured against, and who may lift a cordon |
 | [rollout-plans](rollout-plans.md) | why a small rollout follows a plan, and what a stuck one does |

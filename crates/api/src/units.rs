@@ -90,13 +90,18 @@ pub fn parse_count(text: &str) -> Result<u64, BadQuantity> {
 
 /// Parses a time above zero, such as `30s`, `1m30s` or `2 hours`. A bare number is in seconds.
 pub fn parse_duration(text: &str) -> Result<Duration, BadQuantity> {
-    let duration = match Decimal::split(text, BadQuantity::Duration)? {
-        (_, "") => parse_time_with_units(&format!("{text}s"))?,
-        _ => parse_time_with_units(text)?,
-    };
+    let duration = parse_time(text)?;
     (!duration.is_zero())
         .then_some(duration)
         .ok_or(BadQuantity::Duration)
+}
+
+/// Like [`parse_duration`], but the time may be zero.
+pub fn parse_time(text: &str) -> Result<Duration, BadQuantity> {
+    match Decimal::split(text, BadQuantity::Duration)? {
+        (_, "") => parse_time_with_units(&format!("{text}s")),
+        _ => parse_time_with_units(text),
+    }
 }
 
 /// Like [`parse_duration`], but every number needs its unit, and the time may be zero.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use jiff::SignedDuration;
-use tidewater_api::units::{BadQuantity, parse_rate, parse_time_with_units};
+use tidewater_api::units::{BadQuantity, parse_rate, parse_time, parse_time_with_units};
 use tidewater_cluster::Overcommit;
 use tidewater_cluster::fleet::UP_SECONDS;
 use tidewater_space::FillMax;
@@ -69,6 +69,9 @@ pub struct Config {
         env = "TIDEWATER_AVOID_SLOW_AFTER"
     )]
     pub avoid_slow_after: OrNever,
+    /// How long each wave of a rollout must stay well, unless `rollout start` is given its own --soak
+    #[arg(long, value_name = "DURATION", default_value = "10m", env = "TIDEWATER_SOAK", value_parser = parse_soak)]
+    pub soak: SignedDuration,
     /// Compare each disk with its standby this often, or `never`. A difference raises an alert
     #[arg(long, value_name = "DURATION", default_value = "30d")]
     pub scrub_interval: OrNever,
@@ -112,6 +115,12 @@ fn parse_retention(text: &str) -> Result<SignedDuration, String> {
         }
         Err(ambiguous) => Err(ambiguous.to_string()),
     }
+}
+
+/// Reads `--soak` as the commands do, which share its variable.
+fn parse_soak(text: &str) -> Result<SignedDuration, String> {
+    let time = parse_time(text).map_err(|error| error.to_string())?;
+    SignedDuration::try_from(time).map_err(|error| error.to_string())
 }
 
 /// Reads `--failover-after`. A host counts as down after 5 s. The minimum is twice that, so that hosts

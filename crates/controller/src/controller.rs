@@ -220,6 +220,7 @@ impl Controller {
                 overcommit_max: config.overcommit_max,
             },
         );
+        state.soak = config.soak;
         state.fleet.health.patience = config.avoid_slow_after.0.map(|it| it.as_secs_f64());
         Self {
             peers: tidewater_api::wire::http_client(&security),

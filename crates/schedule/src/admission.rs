@@ -43,6 +43,7 @@ impl Planner<'_> {
                     continue;
                 } else if !self.layout.books[host].arriving.is_empty()
                     || !self.has_quorum_without(host, Stage::is_out)
+                    || !self.has_place_in_rack(host, &senders)
                 {
                     // A host takes no disk while it is out, so those on their way must arrive first.
                     is_worth_waiting = true;
@@ -80,7 +81,7 @@ impl Planner<'_> {
 
     /// The waiting hosts that VMs are leaving now, in a rollout that returns them. Each counts against the limit for
     /// as long as that lasts.
-    fn waiting_senders(&self) -> BTreeSet<usize> {
+    pub(crate) fn waiting_senders(&self) -> BTreeSet<usize> {
         let layout = &self.layout;
         let moving = layout
             .moving
@@ -98,7 +99,20 @@ impl Planner<'_> {
         let senders = self.waiting_senders();
         senders.contains(&host)
             || (self.count(Stage::is_out) + senders.len() < self.terms.limits.max_out
-                && (self.has_begun(host) || self.free_places() > 0))
+                && (self.has_begun(host) || self.free_places() > 0)
+                && self.has_place_in_rack(host, &senders))
+    }
+
+    /// Whether the limit of its rack lets the waiting `host` go out. Those that have begun to send come first.
+    pub(crate) fn has_place_in_rack(&self, host: usize, senders: &BTreeSet<usize>) -> bool {
+        self.terms.limits.max_out_per_rack.is_none_or(|most| {
+            let (hosts, is_first) = (&self.layout.fleet.hosts, self.has_begun(host));
+            let others = self.racks[hosts[host].rack].iter().filter(|&&it| {
+                let is_sending = senders.contains(&it) || (!is_first && self.has_begun(it));
+                it != host && (hosts[it].stage.is_out() || is_sending)
+            });
+            others.count() < most
+        })
     }
 
     /// The host of `slot`, if that is waiting and would need a place to send it.
@@ -153,6 +167,7 @@ impl Planner<'_> {
     pub(crate) fn is_free_to_go_out(&self, host: usize) -> bool {
         self.layout.books[host].arriving.is_empty()
             && self.has_quorum_without(host, Stage::is_out)
+            && self.has_place_in_rack(host, &BTreeSet::new())
             && self.hindrance(host).is_none()
     }
 
@@ -225,18 +240,28 @@ impl Planner<'_> {
         packed
     }
 
+    /// Takes a host whose reboot or whose soak is over to its next stage.
+    pub(crate) fn bring_back(&mut self, host: usize) {
+        let is_soaked = self.layout.fleet.hosts[host].stage.is_back();
+        let stage = match is_soaked || self.terms.waves.soak_seconds == 0.0 {
+            true => Stage::Done,
+            false => self.terms.waves.stage_after(self.count(Stage::is_back)),
+        };
+        let host = &mut self.layout.fleet.hosts[host];
+        (host.stage, host.is_up) = (stage, true);
+    }
+
     /// Chooses the empty hosts that go down now: first those that went out first.
     pub(crate) fn power_down(&mut self) {
         let limits = self.terms.limits;
         let is_down = |stage| matches!(stage, Stage::Down { .. });
-        let canaries = limits
-            .canary
-            .saturating_sub(self.count(|stage| stage == Stage::Done));
-        let most = if canaries > 0 {
-            canaries.min(limits.max_down)
-        } else {
-            limits.max_down
-        };
+        let (done, back) = (
+            self.count(|it| it == Stage::Done),
+            self.count(Stage::is_back),
+        );
+        let wave_end = self.terms.waves.ends.iter().find(|end| done < **end);
+        let most =
+            (limits.max_down).min(wave_end.map_or(usize::MAX, |end| end.saturating_sub(back)));
         let mut down = self.count(is_down);
         for host in self.in_turn(Stage::Ready) {
             if down < most && self.has_quorum_without(host, is_down) {

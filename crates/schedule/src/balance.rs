@@ -289,7 +289,7 @@ impl Planner<'_> {
             let homes = 0..self.layout.books.len();
             (self.round.moves).extend(self.layout.bring_some_home(self.rules, homes));
         }
-        if self.count(|stage| stage == Stage::Waiting || stage.is_out()) == 0 {
+        if self.count(|stage| stage == Stage::Waiting || stage.is_away()) == 0 {
             let moves = self
                 .layout
                 .even_out(self.rules, &self.layout.rollout_bands());

@@ -233,7 +233,7 @@ impl Planner<'_> {
                 continue;
             }
             if aim == Aim::Immediate
-                && (layout.fleet.hosts[to].stage.is_out()
+                && (layout.fleet.hosts[to].stage.is_away()
                     || layout.need(slot, to) > layout.free_now(to))
             {
                 continue;
@@ -292,7 +292,7 @@ impl Planner<'_> {
             // The others on a shared link lose as much as this copy does.
             price += seconds - place.data_bytes / layout.rate(layout.sender(slot), to, true);
         }
-        if host.stage.is_out() {
+        if host.stage.is_away() {
             let queue = if way == Way::Copy {
                 outlook.deferred + whole
             } else {
@@ -380,5 +380,6 @@ impl Planner<'_> {
             + self.outlook(host).empty_in
             + FINISH_SECONDS
             + reboot_seconds * self.reboot_factor
+            + self.soak_seconds
     }
 }

@@ -48,7 +48,12 @@ pub enum Stage {
         /// For how long it has been down.
         seconds: f64,
     },
-    /// It is back.
+    /// It is back, but takes no copy until it has stayed well for a while.
+    Soaking {
+        /// For how much longer. It is negative if the host is overdue.
+        seconds_left: f64,
+    },
+    /// It is back, and in use.
     Done,
     /// Its patch has failed. It does not count as out, and takes nothing.
     Failed,
@@ -141,12 +146,32 @@ pub struct Limits {
     pub max_out: usize,
     /// How many may be down.
     pub max_down: usize,
-    /// How many must be back before any other goes down.
-    pub canary: usize,
+    /// How many of one rack may be out.
+    pub max_out_per_rack: Option<usize>,
     /// Whether standbys stay on a host through its reboot.
     pub keep_standbys: bool,
     /// Whether every copy must end where it began.
     pub go_home: bool,
+}
+
+/// No host goes down until every earlier wave is back, and has soaked.
+#[derive(Clone, Debug, Default)]
+pub struct Waves {
+    /// How many hosts must be back for each wave to be. The hosts that follow the last of these do not soak.
+    pub ends: Vec<usize>,
+    /// How long a host soaks.
+    pub soak_seconds: f64,
+}
+
+impl Waves {
+    /// The stage of a host that comes back after `others` have.
+    pub fn stage_after(&self, others: usize) -> Stage {
+        let seconds_left = self.soak_seconds;
+        match seconds_left > 0.0 && self.ends.last() > Some(&others) {
+            true => Stage::Soaking { seconds_left },
+            false => Stage::Done,
+        }
+    }
 }
 
 /// All that binds a rollout, apart from the rules of placement.
@@ -154,6 +179,8 @@ pub struct Limits {
 pub struct Terms {
     /// The operator's limits.
     pub limits: Limits,
+    /// The operator's waves.
+    pub waves: Waves,
     /// Whether hosts may go out and down now.
     pub may_start: bool,
     /// Whether a rollout that is stuck may make [`Round::compromises`](crate::Round::compromises).
@@ -168,6 +195,7 @@ impl From<Limits> for Terms {
     fn from(limits: Limits) -> Self {
         Self {
             limits,
+            waves: Waves::default(),
             may_start: true,
             may_compromise: true,
             may_plan: true,
@@ -188,13 +216,14 @@ impl Terms {
 }
 
 impl Host {
-    /// In how many seconds the host should be back, if it is down. The longer it is overdue, the longer it is likely
-    /// to stay away.
-    pub(crate) fn seconds_down_left(&self) -> Option<f64> {
+    /// In how many seconds the host should leave its stage, if it is down or soaks. The longer it is overdue, the longer that
+    /// is likely to take.
+    pub(crate) fn seconds_left(&self) -> Option<f64> {
         match self.stage {
             Stage::Down { seconds } => {
                 Some((self.reboot_seconds - seconds).abs().max(f64::EPSILON))
             }
+            Stage::Soaking { seconds_left } => Some(seconds_left.abs().max(f64::EPSILON)),
             _ => None,
         }
     }
@@ -204,6 +233,16 @@ impl Stage {
     /// Whether the host counts against [`Limits::max_out`].
     pub fn is_out(self) -> bool {
         matches!(self, Self::Draining | Self::Ready | Self::Down { .. })
+    }
+
+    /// Whether the host takes no copy now, but will later.
+    pub fn is_away(self) -> bool {
+        self.is_out() || matches!(self, Self::Soaking { .. })
+    }
+
+    /// Whether the host has been patched.
+    pub fn is_back(self) -> bool {
+        matches!(self, Self::Soaking { .. } | Self::Done)
     }
 
     /// Whether a copy on the host may stay there to the end.

@@ -29,7 +29,9 @@ mod sketch;
 mod strategy;
 
 pub use balance::{Reason, Rebalancing, rebalance};
-pub use fleet::{Fleet, Group, Host, Limits, Move, Place, Slot, Stage, Terms, Transfer, Way};
+pub use fleet::{
+    Fleet, Group, Host, Limits, Move, Place, Slot, Stage, Terms, Transfer, Waves, Way,
+};
 pub use layout::{Layout, Rules};
 pub use model::{Forecast, Turn, forecast};
 pub use packing::Obstacle;

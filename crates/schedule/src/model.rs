@@ -133,6 +133,7 @@ struct Model<'a> {
     /// For each group that moves, when its data begins to flow, or when its move ends once that has flowed.
     due_at: Vec<f64>,
     turns: Vec<Turn>,
+    /// The hosts that are down, or soak.
     down: Vec<usize>,
     forecast: Forecast,
 }
@@ -280,9 +281,12 @@ impl<'a> Model<'a> {
         let mut down = Vec::new();
         for (index, host) in planner.layout.fleet.hosts.iter_mut().enumerate() {
             host.room_bytes += std::mem::take(&mut host.freeing_bytes);
-            if let Some(left) = host.seconds_down_left() {
-                let seconds = host.reboot_seconds - left;
-                host.stage = Stage::Down { seconds };
+            if let Some(seconds_left) = host.seconds_left() {
+                let seconds = host.reboot_seconds - seconds_left;
+                host.stage = match host.stage {
+                    Stage::Down { .. } => Stage::Down { seconds },
+                    _ => Stage::Soaking { seconds_left },
+                };
                 down.push(index);
             }
         }
@@ -358,6 +362,7 @@ impl<'a> Model<'a> {
             .map(|it| &layout.fleet.hosts[*it])
             .map(|host| match host.stage {
                 Stage::Down { seconds } => host.reboot_seconds - seconds,
+                Stage::Soaking { seconds_left } => seconds_left,
                 _ => 0.0,
             });
         let step = ends.chain(reboots).fold(step, f64::min);
@@ -385,26 +390,37 @@ impl<'a> Model<'a> {
         };
         let ended = Vec::from_iter(layout.moving.iter().copied().filter(has_ended));
         ended.iter().for_each(|slot| layout.finish(*slot));
-        let down = self.down.len();
-        self.down.retain(|&index| {
-            let host = &mut layout.fleet.hosts[index];
-            if let Stage::Down { seconds } = &mut host.stage {
-                *seconds += step;
-                if *seconds + NOTHING < host.reboot_seconds {
-                    return true;
+        Some(self.advance_hosts(step) || !ended.is_empty())
+    }
+
+    /// Lets `step` seconds pass for the hosts that are down or soak. Returns whether one has reached its next stage.
+    fn advance_hosts(&mut self, step: f64) -> bool {
+        let mut has_news = false;
+        for &index in &self.down {
+            let host = &mut self.planner.layout.fleet.hosts[index];
+            let seconds_left = match &mut host.stage {
+                Stage::Down { seconds } => {
+                    *seconds += step;
+                    host.reboot_seconds - *seconds
                 }
+                Stage::Soaking { seconds_left } => {
+                    *seconds_left -= step;
+                    *seconds_left
+                }
+                _ => 0.0,
+            };
+            if seconds_left <= NOTHING {
+                if host.stage.is_out() {
+                    self.turns[index].back_at = self.forecast.seconds;
+                    self.forecast.turns.insert(index, self.turns[index]);
+                }
+                self.planner.bring_back(index);
+                has_news = true;
             }
-            (host.stage, host.is_up) = (Stage::Done, true);
-            self.forecast.turns.insert(
-                index,
-                Turn {
-                    back_at: now,
-                    ..self.turns[index]
-                },
-            );
-            false
-        });
-        Some(!ended.is_empty() || self.down.len() < down)
+        }
+        let hosts = &self.planner.layout.fleet.hosts;
+        self.down.retain(|index| hosts[*index].stage != Stage::Done);
+        has_news
     }
 }
 

@@ -138,6 +138,10 @@ impl Planner<'_> {
             false => HANDOFFS_MAX - 1 - u8::from(self.terms.limits.go_home),
         };
         let needs_place = layout.fleet.hosts[host].stage == Stage::Waiting && !self.has_begun(host);
+        let has_place = has_place
+            && (residents.is_empty()
+                || !needs_place
+                || self.has_place_in_rack(host, &self.waiting_senders()));
         residents.iter().copied().filter(move |slot| {
             let may_be_first = has_place && slot.is_owner() && layout.place(*slot).home == host;
             let has_handoffs = !slot.is_owner() || layout.group(*slot).handoffs <= handoffs_max;

@@ -75,6 +75,8 @@ pub(crate) struct Planner<'a> {
     pub back_in: Vec<f64>,
     /// How many reboots a host that is empty will take to come back, counting those that it waits for.
     pub reboot_factor: f64,
+    /// How long the next host that comes back will soak.
+    pub soak_seconds: f64,
     /// Whether copies go back to their homes as those return.
     pub is_returning: bool,
     /// The copies that may have been given a berth to make room for another.
@@ -116,6 +118,7 @@ impl<'a> Planner<'a> {
             roomiest: (0..count).collect(),
             back_in: vec![0.0; count],
             reboot_factor: 1.0,
+            soak_seconds: 0.0,
             is_returning: false,
             evicted: Vec::new(),
             steps: Vec::new(),
@@ -223,6 +226,10 @@ impl<'a> Planner<'a> {
         self.is_returning = limits.go_home || waiting <= self.strategy.returns_from;
         let ready = self.count(|stage| stage == Stage::Ready);
         self.reboot_factor = 1.0 + (ready / limits.max_down.max(1)) as f64;
+        self.soak_seconds = match self.terms.waves.stage_after(self.count(Stage::is_back)) {
+            Stage::Soaking { seconds_left } => seconds_left,
+            _ => 0.0,
+        };
         let Layout { fleet, books, .. } = &self.layout;
         (self.strategy.order).retain(|host| fleet.hosts[*host].stage == Stage::Waiting);
         self.strategy
@@ -233,15 +240,16 @@ impl<'a> Planner<'a> {
         for (host, back_in) in fleet.hosts.iter().zip(&mut self.back_in) {
             *back_in = match host.stage {
                 Stage::Draining => f64::INFINITY,
-                Stage::Ready => host.reboot_seconds * self.reboot_factor,
-                _ => host.seconds_down_left().unwrap_or(0.0),
+                Stage::Ready => host.reboot_seconds * self.reboot_factor + self.soak_seconds,
+                Stage::Down { .. } => host.seconds_left().unwrap_or(0.0) + self.soak_seconds,
+                _ => host.seconds_left().unwrap_or(0.0),
             };
         }
         self.roomiest.sort_by_key(|host| {
             let stage = fleet.hosts[*host].stage;
             (
                 stage == Stage::Waiting,
-                stage.is_out(),
+                stage.is_away(),
                 Reverse(books[*host].spare_bytes),
                 *host,
             )
@@ -345,7 +353,7 @@ impl<'a> Planner<'a> {
     pub(crate) fn may_begin(&self, slot: Slot, to: usize) -> bool {
         let (host, need) = (&self.layout.fleet.hosts[to], self.layout.need(slot, to));
         let mut places = self.layout.group(slot).places.iter();
-        !host.stage.is_out()
+        !host.stage.is_away()
             && (need == 0 || need <= host.room_bytes)
             && places.all(|it| it.transfer.is_none())
     }
@@ -417,6 +425,6 @@ impl<'a> Planner<'a> {
     /// Whether nothing will change unless this round decides something.
     pub(crate) fn is_idle(&self) -> bool {
         let mut hosts = self.layout.fleet.hosts.iter().zip(&self.back_in);
-        self.is_still() && !hosts.any(|(host, back_in)| host.stage.is_out() && back_in.is_finite())
+        self.is_still() && !hosts.any(|(host, back_in)| host.stage.is_away() && back_in.is_finite())
     }
 }

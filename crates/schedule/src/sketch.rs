@@ -75,7 +75,7 @@ pub(crate) fn sketch(
         out: Vec::new(),
         forecast: Forecast::default(),
     };
-    for host in (0..hosts.len()).filter(|it| hosts[*it].stage.is_out()) {
+    for host in (0..hosts.len()).filter(|it| hosts[*it].stage.is_away()) {
         sketch.add_turn(host);
     }
     let mut flows = Vec::new();
@@ -109,7 +109,7 @@ struct Sketch<'a> {
     forecast: Forecast,
 }
 
-/// A host that is out.
+/// A host that is out, or soaks.
 struct Turn {
     host: usize,
     /// What has yet to be ordered off it, the largest first.
@@ -132,7 +132,7 @@ impl Sketch<'_> {
             slots,
             has_news: true,
             is_stuck: false,
-            due_at: layout.fleet.hosts[host].seconds_down_left(),
+            due_at: layout.fleet.hosts[host].seconds_left(),
         });
     }
 
@@ -178,7 +178,7 @@ impl Sketch<'_> {
             let has_link = |slot: &Slot| layout.books[layout.sender(*slot)].sending.is_empty();
             let has_hope = |slot: &Slot| {
                 self.shortcuts(*slot)
-                    .any(|it| layout.fleet.hosts[it].stage.is_out())
+                    .any(|it| layout.fleet.hosts[it].stage.is_away())
             };
             let slots = turn.slots.iter().copied().filter(has_link);
             let first = slots.clone().filter(|it| !has_hope(it));
@@ -203,7 +203,7 @@ impl Sketch<'_> {
     fn may_go(&self, slot: Slot, to: usize) -> bool {
         let (host, layout) = (&self.planner.layout.fleet.hosts[to], &self.planner.layout);
         host.is_open
-            && !host.stage.is_out()
+            && !host.stage.is_away()
             && host.stage != Stage::Failed
             && layout.need(slot, to) <= host.room_bytes.max(0)
             && layout.is_at_rest(slot)
@@ -221,7 +221,7 @@ impl Sketch<'_> {
         let mut best = (f64::INFINITY, None);
         for (to, host) in hosts.iter().enumerate() {
             let is_detour = host.stage == Stage::Waiting;
-            if host.room_bytes < bytes || host.stage.is_out() || (is_detour && waits) {
+            if host.room_bytes < bytes || host.stage.is_away() || (is_detour && waits) {
                 continue;
             }
             let fill = layout.books[to].fill_with(0);
@@ -295,14 +295,17 @@ impl Sketch<'_> {
         if *stage == Stage::Draining {
             (*stage, self.out[index].due_at) = (Stage::Ready, None);
         } else {
-            *stage = Stage::Done;
+            self.planner.bring_back(host);
+            self.out[index].due_at = None;
+        }
+        if self.planner.layout.fleet.hosts[host].stage == Stage::Done {
             self.out.remove(index);
             self.out.iter_mut().for_each(|turn| turn.has_news = true);
             self.refill(host);
         }
         self.planner.power_down();
         for turn in self.out.iter_mut().filter(|it| it.due_at.is_none()) {
-            let left = self.planner.layout.fleet.hosts[turn.host].seconds_down_left();
+            let left = self.planner.layout.fleet.hosts[turn.host].seconds_left();
             turn.due_at = left.map(|seconds| self.forecast.seconds + seconds);
         }
     }

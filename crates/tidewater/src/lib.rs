@@ -19,6 +19,7 @@ mod output;
 mod patcher;
 mod present;
 mod replayer;
+mod script;
 mod setup;
 mod wait;
 

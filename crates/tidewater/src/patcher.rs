@@ -4,10 +4,9 @@
 //! a host patched and rebooted, but cannot run anything else on it.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, stderr};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -19,6 +18,8 @@ use tidewater_ownership::HostName;
 use tidewater_transport::authority::{PUBLIC_MODE, write_atomically};
 use tokio::process::Command;
 use tokio::time::sleep;
+
+use crate::script::failure_of;
 
 const NOTE_FILE: &str = "turn.json";
 /// The pause after a request that has failed, and between two looks while the machine shuts down.
@@ -132,12 +133,18 @@ impl Patcher {
         let mut failure = failure_of(
             &mut Command::new(&self.script),
             &self.script.to_string_lossy(),
+            stderr(),
         )
         .await
         .map(|why| why + line_ends_of(&self.script));
         if failure.is_none() && !self.reboot.trim().is_empty() {
             self.write_note(&turn, Progress::Rebooting(this_boot()))?;
-            failure = failure_of(Command::new("sh").args(["-c", &self.reboot]), "the reboot").await;
+            failure = failure_of(
+                Command::new("sh").args(["-c", &self.reboot]),
+                "the reboot",
+                stderr(),
+            )
+            .await;
             if failure.is_none() {
                 return Ok(());
             }
@@ -177,13 +184,5 @@ fn line_ends_of(script: &Path) -> &'static str {
             ". It has Windows line ends (CRLF), so save it with LF"
         }
         _ => "",
-    }
-}
-
-/// Runs `command`, which is called `what`, and says why it has failed if it has.
-pub(crate) async fn failure_of(command: &mut Command, what: &str) -> Option<String> {
-    match command.stdin(Stdio::null()).status().await {
-        Ok(status) => (!status.success()).then(|| format!("{what} ended with {status}")),
-        Err(error) => Some(format!("{what} could not be run: {error}")),
     }
 }

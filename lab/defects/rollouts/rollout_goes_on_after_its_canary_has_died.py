@@ -6,8 +6,6 @@ import sys
 sys.path.insert(0, 'lab/defects/findings')
 from cluster import *
 
-ENV['TIDEWATER_SOAK'] = '0'
-
 agents = {name: agent(name, size='100M') for name in ('ash', 'birch', 'cedar', 'elm', 'fir')}
 start()
 rollout = spawn(f'{BIN} rollout start --all --max-out 1 --no-reboot --exec "sleep 5"')

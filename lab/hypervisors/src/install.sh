@@ -53,6 +53,7 @@ sed -i /etc/tidewater/agent.conf \
   -e "s|^CONTROLLERS=.*|CONTROLLERS=$controllers|" \
   -e 's|^OPTIONS=.*|OPTIONS="--allow-import /srv/images"|'
 echo TIDEWATER_ACCEPT_SHARED_DRIVE=true >>/etc/tidewater/agent.conf
+echo TIDEWATER_SOAK=0 >>/etc/tidewater/controller.conf
 systemctl enable --now tidewater-controller tidewater-agent tidewater-libvirt
 
 # libvirt probes QEMU the first time that it needs to, which is slow enough to do ahead.

@@ -633,7 +633,7 @@ class Draining(Scenario):
         servers = [server for server, _ in booted]
         boots, earlier = set(map(cloud.boot_id, HOSTS)), [self.moves(it) for it in servers[:2]]
         reboot = 'ssh "$TIDEWATER_HOST" systemd-run -q --on-active=1s --timer-property=AccuracySec=1ms systemctl reboot'
-        rollout = tidewater("rollout", "start", "--all", "--max-out", "1", "--expect-reboot", "--exec", reboot)
+        rollout = tidewater("rollout", "start", "--all", "--max-out", "1", "--soak", "0", "--expect-reboot", "--exec", reboot)
         self.assertEqual([it["state"] for it in rollout["hosts"]], ["done"] * len(HOSTS))
         self.assertFalse(boots & set(map(cloud.boot_id, HOSTS)))
         until("Nova to enable every host", lambda: all(cloud.service(it)["status"] == "enabled" for it in HOSTS))

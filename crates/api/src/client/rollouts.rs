@@ -6,7 +6,8 @@ use tidewater_ownership::HostName;
 use super::{Client, ClientResult, segment};
 use crate::failover::RetryPolicy;
 use crate::operator::{
-    FinishHost, OwnTurn, Rollout, RolloutCursor, RolloutQuery, StartRollout, TakeHost,
+    CheckedHost, FinishHost, OwnTurn, Rollout, RolloutCursor, RolloutQuery, SetRollout,
+    StartRollout, TakeHost,
 };
 
 /// A call that is made for each host must not answer with all of them.
@@ -25,7 +26,7 @@ impl Client {
     }
 
     /// Waits up to a second for a rollout to leave the revision `after`. The answer lists only the hosts
-    /// that are out, have failed or are blocked.
+    /// that are out, soak, have failed or are blocked.
     pub async fn rollout_after(&self, id: &str, after: u64) -> ClientResult<Rollout> {
         let (path, after) = (path(id, "")?, Some(after));
         self.call(RetryPolicy::WaitForLeader, Method::GET, &path, |request| {
@@ -47,6 +48,11 @@ impl Client {
     /// Lets a rollout that is paused or halted go on.
     pub async fn resume_rollout(&self, id: &str) -> ClientResult<Rollout> {
         (self.send_without_body(Method::POST, &path(id, "/resume")?)).await
+    }
+
+    /// Changes the limits of a rollout.
+    pub async fn set_rollout(&self, id: &str, request: &SetRollout) -> ClientResult<Rollout> {
+        self.send(Method::POST, &path(id, "/set")?, request).await
     }
 
     /// Ends a rollout, and aborts its moves.
@@ -74,6 +80,17 @@ impl Client {
         request: &FinishHost,
     ) -> ClientResult<Rollout> {
         let path = path(id, &format!("/hosts/{host}/done"))?;
+        self.send(Method::POST, &(path + BRIEF), request).await
+    }
+
+    /// Says how the operator's check of a host has gone. The answer is brief too.
+    pub async fn report_check(
+        &self,
+        id: &str,
+        host: &HostName,
+        request: &CheckedHost,
+    ) -> ClientResult<Rollout> {
+        let path = path(id, &format!("/hosts/{host}/checked"))?;
         self.send(Method::POST, &(path + BRIEF), request).await
     }
 

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::HostName;
 use utoipa::{IntoParams, ToSchema};
 
+use super::{Safeguards, Wave};
+
 /// An order to patch some hosts, and its progress.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Rollout {
@@ -35,6 +37,12 @@ pub struct Rollout {
     pub patch_seconds: Option<f64>,
     /// How the rollout was ordered.
     pub options: RolloutOptions,
+    /// What keeps a bad patch from spreading.
+    #[serde(default)]
+    pub safeguards: Safeguards,
+    /// Its waves, from the canaries to the hosts that are left.
+    #[serde(default)]
+    pub waves: Vec<Wave>,
     /// Who ordered it.
     pub started_by: String,
     /// When it was ordered.
@@ -92,6 +100,14 @@ pub struct RolloutHost {
     /// Who has taken the host, while it is down.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker: Option<String>,
+    /// When the soak of a host that is done can end, while it lasts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub soaks_until: Option<Timestamp>,
+    /// Set while the host waits for the operator's check. Its result must quote this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub check_due: Option<Timestamp>,
     /// When the host went out, went down and came back.
     #[serde(default, skip_serializing_if = "TurnTimes::is_empty")]
     pub times: TurnTimes,
@@ -134,7 +150,7 @@ pub enum RolloutHostState {
     Down,
     /// It has been patched, and is back in use.
     Done,
-    /// Its patch has failed, or it was not back in time. It has been cordoned.
+    /// Its patch has failed, it was not back in time, or it has not stayed well. It has been cordoned.
     Failed,
     /// It is left out.
     Skipped,
@@ -175,6 +191,9 @@ pub struct StartRollout {
     pub dry_run: bool,
     /// How the hosts take their turns.
     pub options: RolloutOptions,
+    /// What keeps a bad patch from spreading.
+    #[serde(skip_serializing_if = "Safeguards::is_default")]
+    pub safeguards: Safeguards,
 }
 
 /// How the hosts of a rollout take their turns.
@@ -185,7 +204,7 @@ pub struct RolloutOptions {
     pub max_out: usize,
     /// How many may be ready or down at once. The default is `max_out`.
     pub max_down: Option<usize>,
-    /// How many hosts must be back before any other goes down. The default is 1.
+    /// How many hosts must be back, and have soaked, before any other goes down. The default is 1.
     pub canary: usize,
     /// How many hosts may fail without halting the rollout. A canary's failure always halts it.
     pub max_failures: usize,
@@ -238,7 +257,7 @@ impl RolloutOptions {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct RolloutQuery {
-    /// Lists only the hosts that are out, have failed or are blocked.
+    /// Lists only the hosts that are out, soak, have failed or are blocked.
     #[serde(default)]
     pub brief: bool,
 }

@@ -55,6 +55,8 @@ pub struct State {
     pub waive_after: Option<SignedDuration>,
     /// How long a standby may be out of service before it is replaced, unless that is never.
     pub replace_standby_after: Option<SignedDuration>,
+    /// How long the waves of a rollout soak, if it does not say.
+    pub soak: SignedDuration,
     pub space_policy: space_policy::Policy,
 }
 
@@ -75,6 +77,7 @@ impl State {
             uses_tls,
             waive_after,
             replace_standby_after,
+            soak: SignedDuration::ZERO,
             space_policy,
         }
     }
@@ -92,6 +95,7 @@ impl State {
             uses_tls: self.uses_tls,
             waive_after: self.waive_after,
             replace_standby_after: self.replace_standby_after,
+            soak: self.soak,
             space_policy: self.space_policy,
         }
     }
@@ -123,6 +127,7 @@ pub struct Cluster<'a> {
     pub uses_tls: bool,
     pub waive_after: Option<SignedDuration>,
     pub replace_standby_after: Option<SignedDuration>,
+    pub soak: SignedDuration,
     pub space_policy: space_policy::Policy,
 }
 
@@ -220,13 +225,15 @@ impl Cluster<'_> {
     /// Whether `host` is down, and was probably powered off on purpose. Either a rollout has handed it out, or it
     /// is cordoned, has no live copy, and had no guest when it was last heard.
     pub fn is_off_on_purpose(&self, host: &HostName) -> bool {
-        let is_emptied = || {
-            (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned && !entry.has_guests)
-                && self.roles_on(host).next().is_none()
-        };
         let is_patching =
             || self.catalog.rollouts.explain_silence(host) && self.has_nothing_to_lose(host);
-        !self.is_up(host) && (is_emptied() || is_patching())
+        !self.is_up(host) && (self.is_emptied(host) || is_patching())
+    }
+
+    /// Whether `host` is cordoned, and has neither a guest nor a copy in use.
+    pub fn is_emptied(&self, host: &HostName) -> bool {
+        (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned && !entry.has_guests)
+            && self.roles_on(host).next().is_none()
     }
 
     /// Whether the disk has a copy in use, or may have. No order moves any other, and no host stays on for it.

@@ -5,7 +5,8 @@ use std::time::Duration;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{
-    FinishHost, OwnTurn, Rollout, RolloutCursor, RolloutQuery, RolloutState, StartRollout, TakeHost,
+    CheckedHost, FinishHost, OwnTurn, Rollout, RolloutCursor, RolloutQuery, RolloutState,
+    SetRollout, StartRollout, TakeHost,
 };
 use tidewater_cluster::store::rollouts::{Stage, Stored};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
@@ -32,8 +33,10 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(pause_rollout))
         .routes(routes!(resume_rollout))
         .routes(routes!(cancel_rollout))
+        .routes(routes!(set_rollout))
         .routes(routes!(take_host))
         .routes(routes!(finish_host))
+        .routes(routes!(report_check))
         .routes(routes!(skip_host))
         .routes(routes!(retry_host))
         .routes(routes!(await_own_turn))
@@ -179,6 +182,22 @@ async fn set_state(
     show(controller, id, false).map(Json)
 }
 
+/// Changes the limits of a rollout that has not ended.
+#[utoipa::path(post, path = "/v1/rollouts/{id}/set", tag = "rollouts", params(("id" = String, Path)),
+    request_body = SetRollout, responses((status = OK, body = Rollout)))]
+async fn set_rollout(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    Json(request): Json<SetRollout>,
+) -> Reply<Rollout> {
+    let command = change(&controller, &caller, &id, |cluster, draft| {
+        rollout::set_limits(cluster, draft, &request)
+    });
+    command.await?;
+    show(&controller, &id, false).map(Json)
+}
+
 /// Makes the caller the one who patches a host that is ready. This is refused if another has taken the host, or if
 /// it may not go down any more. The host's timeout starts now.
 #[utoipa::path(post, path = "/v1/rollouts/{id}/hosts/{host}/take", tag = "rollouts",
@@ -247,6 +266,23 @@ async fn finish(
         draft.finish(host, request, &facts(cluster, draft.stored, host))
     });
     command.await
+}
+
+/// Says how the operator's check of a patched host has gone. A pass need only be reported while `check_due` is set.
+#[utoipa::path(post, path = "/v1/rollouts/{id}/hosts/{host}/checked", tag = "rollouts",
+    params(("id" = String, Path), ("host" = String, Path), RolloutQuery), responses((status = OK, body = Rollout)))]
+async fn report_check(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path((id, host)): Path<(String, HostName)>,
+    Query(query): Query<RolloutQuery>,
+    Json(request): Json<CheckedHost>,
+) -> Reply<Rollout> {
+    let command = change(&controller, &caller, &id, |cluster, draft| {
+        draft.take_check(&host, &request, &facts(cluster, draft.stored, &host))
+    });
+    command.await?;
+    show(&controller, &id, query.brief).map(Json)
 }
 
 /// Leaves a host out of the rollout. One that has gone down is cordoned.

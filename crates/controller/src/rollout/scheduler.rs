@@ -120,6 +120,7 @@ impl Scheduler {
         self.speeds.apply(&mut survey, roll);
         let terms = Terms {
             limits: roll.limits,
+            waves: roll.waves.clone(),
             may_start: roll.may_start,
             may_compromise: self.may_compromise(&survey),
             may_plan: self.may_plan(&survey, roll),

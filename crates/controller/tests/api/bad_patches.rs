@@ -152,7 +152,7 @@ impl Site {
     }
 }
 
-fn identify(report: &mut Report, directory: u64, boot: u64, drive: DriveId) {
+pub(crate) fn identify(report: &mut Report, directory: u64, boot: u64, drive: DriveId) {
     report.standing = None;
     report.agent = Some(AgentId {
         directory,

@@ -39,6 +39,7 @@ mod figures;
 mod handovers;
 mod hostile;
 mod intents;
+mod late_faults;
 mod lost_owners;
 mod monitoring;
 mod moves;

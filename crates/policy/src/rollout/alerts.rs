@@ -7,6 +7,7 @@ use tidewater_cluster::store::{Catalog, event};
 use tidewater_cluster::{Cluster, clock};
 use tidewater_ownership::HostName;
 
+use super::facts::{draft, facts};
 use super::machine::UNTAKEN_MAX;
 use crate::firing::Firing;
 use crate::hosts;
@@ -27,6 +28,9 @@ pub(crate) fn check_rollouts(cluster: &Cluster, firing: &mut Firing) {
         }
         check_failed_hosts(cluster, rollout, firing);
         check_stuck_hosts(cluster, rollout, firing);
+        if entry.safeguards.check && entry.state == RolloutState::Running {
+            check_unchecked_hosts(cluster, rollout, firing);
+        }
     }
     if !halts.is_empty() {
         firing.about_host(AlertKind::RolloutHalted, None, halts.join(". Also, "));
@@ -84,6 +88,24 @@ fn check_stuck_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
     {
         let message = format!(
             "rollout {id} cannot get on with {host}: {why}. `tidewater rollout show {id}` lists all that is blocked"
+        );
+        firing.about_host(AlertKind::RolloutStuck, Some(host), message);
+    }
+}
+
+/// A check gets as long as a patch, and its worker then fails the host. So after that, no worker is left.
+fn check_unchecked_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
+    let (id, draft) = (rollout.id(), draft(cluster, rollout));
+    let mut hosts = (rollout.hosts_in(&[Stage::Patched])).chain(draft.waves().soaking.keys());
+    let is_overdue = |host: &&HostName| {
+        let due = draft.check_due(host, || facts(cluster, rollout, host));
+        due.is_some_and(|at| {
+            clock::age(at).as_secs_f64() > rollout.entry.options.host_timeout_seconds
+        })
+    };
+    if let Some(host) = hosts.find(is_overdue) {
+        let message = format!(
+            "{host} still waits for its check in rollout {id}. If none runs, run `tidewater rollout work {id} --check CMD`"
         );
         firing.about_host(AlertKind::RolloutStuck, Some(host), message);
     }

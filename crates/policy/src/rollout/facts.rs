@@ -1,33 +1,73 @@
-//! What the records and the reports say about a host that a rollout has out.
+//! What the records and the reports say about a host that a rollout has out, or has patched.
 
 use jiff::Timestamp;
 use tidewater_api::agent::RegistryMark;
 use tidewater_cluster::fleet::Seconds;
-use tidewater_cluster::store::rollouts::{Baseline, Stage, Stored};
-use tidewater_cluster::{Cluster, owner_flaw};
+use tidewater_cluster::store::HostEntry;
+use tidewater_cluster::store::rollouts::{Baseline, Stage, Stored, Turn};
+use tidewater_cluster::{Cluster, missing_drives, owner_flaw, reported_drives};
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
+use tidewater_version::Version;
 
-use super::machine::{Draft, Facts, Silence};
+use super::machine::{Draft, Facts, Knowledge, Sign, Symptom, soak_end, soak_of};
 use crate::facts::standbys;
 use crate::power_off::{self, Obstacle, control_plane};
-use crate::views;
 
 /// Begins a step of `rollout`.
-pub fn draft<'a>(cluster: &Cluster, rollout: Stored<'a>) -> Draft<'a> {
-    let is_silent = |host: &&HostName| {
-        !cluster.is_up(host)
-            && cluster.catalog.hosts.contains_key(*host)
-            && !cluster.is_off_on_purpose(host)
-    };
-    let silence = |host: &HostName| Silence {
-        host: host.clone(),
-        is_certain: cluster.is_known_down(host)
-            && cluster.fleet.has_long_heard_hosts(cluster.now)
-            && !cluster.fleet.is_still_gathering(cluster.now),
-    };
+pub fn draft<'a>(cluster: &Cluster<'a>, rollout: Stored<'a>) -> Draft<'a> {
+    let (now, soak) = (Timestamp::now(), soak_of(rollout.entry, cluster.soak));
     let watched =
         (rollout.hosts_in(&[Stage::Done])).take_while(|_| !rollout.entry.state.is_final());
-    Draft::new(rollout, Timestamp::now()).knowing(watched.filter(is_silent).map(silence).collect())
+    let signs = watched.filter_map(|host| {
+        let (entry, turn) = (cluster.catalog.hosts.get(host)?, rollout.turn(host));
+        let is_emptied = entry.cordoned && cluster.is_emptied(host);
+        let is_unheard = || {
+            soak_end(turn, soak).is_some_and(|end| {
+                let seconds_ago = now.duration_since(end).as_secs_f64();
+                seconds_ago >= 0.0 && !cluster.has_reported_since(host, cluster.now - seconds_ago)
+            })
+        };
+        let boot = || storable_boot(cluster, host).filter(|_| !is_emptied);
+        let symptom = illness(cluster, host, entry, turn)
+            .or_else(|| is_unheard().then_some(Symptom::Unheard))
+            .or_else(|| (turn.boot.is_some() && is_emptied).then_some(Symptom::Boot(None)))
+            .or_else(|| Some(Symptom::Boot(Some(turn.boot.is_none().then(boot)??))))?;
+        Some(Sign {
+            host: host.clone(),
+            symptom,
+            is_emptied,
+        })
+    });
+    Draft::new(rollout, now).knowing(Knowledge {
+        default_soak: cluster.soak,
+        racks: Some(cluster.catalog),
+        signs: signs.collect(),
+    })
+}
+
+/// What has gone wrong with a host since it was done in `turn`. This runs for every such host at each step, so it only looks at
+/// what the host says of itself.
+fn illness(cluster: &Cluster, host: &HostName, entry: &HostEntry, turn: &Turn) -> Option<Symptom> {
+    if !cluster.is_up(host) {
+        let is_certain = cluster.is_known_down(host)
+            && cluster.fleet.has_long_heard_hosts(cluster.now)
+            && !cluster.fleet.is_still_gathering(cluster.now);
+        return Some(match is_certain {
+            true => Symptom::Fault("it stopped reporting"),
+            false => Symptom::Silence,
+        });
+    }
+    let agent = cluster.host_status(host)?.agent.as_ref()?;
+    if agent.boot != 0 && turn.boot.is_some_and(|boot| boot != agent.boot) {
+        return Some(Symptom::Fault("it rebooted again"));
+    }
+    let before = turn.before.as_ref()?;
+    (before.lack_of_storage(&storage(cluster, host), &entry.drives.retired)).map(Symptom::Fault)
+}
+
+fn storable_boot(cluster: &Cluster, host: &HostName) -> Option<u64> {
+    let boot = cluster.host_status(host)?.agent.as_ref()?.boot;
+    (boot != 0 && cluster.catalog.cluster_version() >= Version::ROLLOUT_SAFEGUARDS).then_some(boot)
 }
 
 pub fn facts(cluster: &Cluster, rollout: Stored, host: &HostName) -> Facts {
@@ -60,6 +100,8 @@ pub fn facts(cluster: &Cluster, rollout: Stored, host: &HostName) -> Facts {
             })
             && cluster.fleet.control_plane.is_probed_since(host, changed),
         is_off: cluster.is_known_down(host) && cluster.has_nothing_to_lose(host),
+        is_emptied: cluster.is_emptied(host),
+        boot: storable_boot(cluster, host),
         lack: lack(cluster, rollout, host, &baseline),
         baseline,
         before_failure: (cluster.catalog.hosts.get(host)).and_then(|it| it.before_patch.clone()),
@@ -71,19 +113,29 @@ fn present(cluster: &Cluster, host: &HostName) -> Baseline {
     let Some(status) = cluster.host_status(host) else {
         return Baseline::default();
     };
-    let (faulty, working): (Vec<_>, Vec<_>) =
-        (views::drives(cluster, host).into_iter()).partition(|it| it.problem.is_some());
     let faulty_standbys = standbys_on(cluster, host)
         .filter(|(record, at)| standbys::standby_error(cluster, record, at).is_some());
     Baseline {
         boot: status.agent.as_ref().map_or(0, |agent| agent.boot),
-        faulty_drives: faulty.len(),
         seats: control_plane::working_seats(cluster, host),
         addresses: control_plane::seat_addresses(cluster, host),
-        directory: status.agent.as_ref().map(|agent| agent.directory),
-        drives: working.iter().filter_map(|it| it.id).collect(),
         is_port_open: (cluster.fleet.inspections.get(host)).is_some_and(|it| it.is_port_open),
         faulty_standbys: Some(faulty_standbys.count()).filter(|count| *count > 0),
+        ..storage(cluster, host)
+    }
+}
+
+/// The part of [`present`] that concerns storage.
+fn storage(cluster: &Cluster, host: &HostName) -> Baseline {
+    let agent = cluster.host_status(host).and_then(|it| it.agent.as_ref());
+    let drives = reported_drives(cluster, host);
+    let working = drives.iter().filter(|it| it.problem.is_none());
+    Baseline {
+        directory: agent.map(|it| it.directory),
+        faulty_drives: drives.len() - working.clone().count()
+            + missing_drives(cluster, host).count(),
+        drives: working.filter_map(|it| it.id).collect(),
+        ..Baseline::default()
     }
 }
 

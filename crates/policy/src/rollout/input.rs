@@ -3,17 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use jiff::Timestamp;
 use tidewater_api::EvacuationState;
 use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::Group;
 use tidewater_cluster::store::rollouts::{JourneyEntry, Stage, Stored};
 use tidewater_cluster::{ApiResult, Cluster, clock};
 use tidewater_ownership::HostName;
-use tidewater_schedule::Limits;
+use tidewater_schedule::{Limits, Waves};
 
-use super::facts::facts;
-use super::machine::Draft;
+use super::facts::{draft, facts};
 use super::puts;
 use super::source::Source;
 use crate::power_off::control_plane;
@@ -30,7 +28,7 @@ pub fn gather(reader: &impl Reader, source: Source) -> ApiResult<Roll> {
     source.read_each_host(reader, |cluster, rollout, host| {
         hosts.push((host.clone(), stage(cluster, rollout, host)))
     })?;
-    let hosts = BTreeMap::from_iter(hosts);
+    let mut hosts = BTreeMap::from_iter(hosts);
     source.read(reader, |cluster, rollout| {
         for (group, (intent, put)) in puts::of(cluster, rollout) {
             if let Some(journey) = journeys.get_mut(group)
@@ -39,18 +37,29 @@ pub fn gather(reader: &impl Reader, source: Source) -> ApiResult<Roll> {
                 (journey.owner_to, journey.standby_to) = (put.owner.clone(), put.standby.clone());
             }
         }
-        let options = &rollout.entry.options;
+        let (options, draft) = (&rollout.entry.options, draft(cluster, rollout));
+        for (host, soak) in &draft.waves().soaking {
+            let seconds_left = -clock::age(soak.until).as_secs_f64();
+            hosts.insert(
+                host.clone(),
+                tidewater_schedule::Stage::Soaking { seconds_left },
+            );
+        }
         Roll {
             hosts,
             journeys,
             limits: Limits {
                 max_out: options.max_out,
                 max_down: options.down_max(),
-                canary: options.canary,
+                max_out_per_rack: rollout.entry.safeguards.max_out_per_rack,
                 keep_standbys: options.keep_standbys,
                 go_home: options.returns,
             },
-            may_start: Draft::new(rollout, Timestamp::now()).closure().is_none(),
+            waves: Waves {
+                ends: draft.waves().ends.clone(),
+                soak_seconds: draft.soak().as_secs_f64(),
+            },
+            may_start: draft.closure().is_none(),
             quorums: cluster.fleet.control_plane.quorums(),
             reboot_seconds: patch_seconds(cluster, rollout),
             seconds_down: rollout

@@ -32,7 +32,7 @@ pub use self::machine::{Draft, TURNS_PER_STEP_MAX};
 pub use self::outlook::outlook;
 pub use self::source::Source;
 pub use self::standbys::{excuses, expect_sound_owners};
-pub use self::start::{ROSTER_BYTES_MAX, propose, store};
+pub use self::start::{ROSTER_BYTES_MAX, propose, set_limits, store};
 pub use self::stops::{ended_by_restore, has_taken_effect};
 pub(crate) use self::stops::{last_stop, recall_stop};
 pub use self::view::{show, summary, whole};

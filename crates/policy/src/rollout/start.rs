@@ -1,16 +1,18 @@
-//! Checks a new rollout, and builds the update that stores it.
+//! Checks a new rollout or its new limits, and builds the update that stores it.
 
 use std::collections::BTreeSet;
 
 use jiff::Timestamp;
 use tidewater_api::window::Window;
-use tidewater_api::{RolloutOptions, StartRollout};
+use tidewater_api::{RolloutOptions, Safeguards, SetRollout, StartRollout};
 use tidewater_cluster::store::rollouts::{RolloutEntry, Roster};
 use tidewater_cluster::store::{HostEntry, RegistryUpdate};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
+use tidewater_version::Version;
 
+use super::machine::{Draft, soak_of};
 use super::stops::next_stop;
 use super::update::{in_sequence, with_last_stop};
 use crate::changes::random_id;
@@ -18,8 +20,9 @@ use crate::checks;
 
 /// The roster shares one transaction with a few small entries. This is room for 15,000 names of 63 characters.
 pub const ROSTER_BYTES_MAX: usize = Transaction::BYTES_MAX - (32 << 10);
-/// Two for each day of the week. With the next value, it only bounds what is stored and computed.
+/// Two for each day of the week. With the next values, it only bounds what is stored and computed.
 const WINDOWS_MAX: usize = 14;
+const WAVES_MAX: usize = 32;
 const SECONDS_MAX: f64 = 366.0 * 86_400.0;
 
 /// The entries of the rollout that `request` asks for, which `author` has sent.
@@ -45,8 +48,65 @@ pub fn propose(
         }
     }
     let id = format!("{:012x}", random_id() >> 16);
-    let entry = RolloutEntry::new(id, options, author, Timestamp::now());
+    let mut entry = RolloutEntry {
+        safeguards: request.safeguards.clone(),
+        ..RolloutEntry::new(id, options, author, Timestamp::now())
+    };
+    entry.safeguards = storable_safeguards(cluster, &entry, request.dry_run)?;
     Ok((entry, Roster(hosts)))
+}
+
+/// Gives the rollout of `draft` the limits that `request` names.
+pub fn set_limits(cluster: &Cluster, draft: &mut Draft, request: &SetRollout) -> ApiResult<()> {
+    draft.set_limits(request)?;
+    expect_places(&draft.entry.options)?;
+    draft.entry.safeguards = storable_safeguards(cluster, &draft.entry, false)?;
+    Ok(())
+}
+
+/// The safeguards of `entry`, with its soak spelled out. The previous release would stop at any, so a cluster that may still have
+/// it stores none, and each leader applies its own default.
+fn storable_safeguards(
+    cluster: &Cluster,
+    entry: &RolloutEntry,
+    is_dry_run: bool,
+) -> ApiResult<Safeguards> {
+    let asked = &entry.safeguards;
+    if asked.max_out_per_rack == Some(0) {
+        return Err(ApiError::invalid("--max-out-per-rack must be at least 1"));
+    } else if (asked.soak_seconds).is_some_and(|it| !(0.0..=SECONDS_MAX).contains(&it)) {
+        return Err(ApiError::invalid("--soak must be between zero and a year"));
+    } else if asked.waves.len() > WAVES_MAX {
+        return Err(ApiError::invalid(format!(
+            "a rollout has at most {WAVES_MAX} waves"
+        )));
+    }
+    let soak = soak_of(entry, cluster.soak);
+    let with_soak = |soak_seconds| Safeguards {
+        soak_seconds,
+        ..asked.clone()
+    };
+    let is_moot = soak == cluster.soak || entry.options.canary == 0;
+    if is_dry_run || cluster.catalog.cluster_version() >= Version::ROLLOUT_SAFEGUARDS {
+        Ok(with_soak(Some(soak.as_secs_f64())))
+    } else if is_moot && with_soak(None).is_default() {
+        Ok(Safeguards::default())
+    } else {
+        Err(ApiError::conflict(format!(
+            "--waves, --soak, --check and --max-out-per-rack need `tidewater upgrade finish`. Until then the canaries \
+             soak for the controller's --soak of {:#}, unless you give --canary 0",
+            cluster.soak
+        )))
+    }
+}
+
+fn expect_places(options: &RolloutOptions) -> ApiResult<()> {
+    match options.down_max() {
+        0 => Err(ApiError::invalid(
+            "--max-out and --max-down must be at least 1",
+        )),
+        _ => Ok(()),
+    }
 }
 
 pub fn store(cluster: &Cluster, entry: &RolloutEntry, roster: &Roster) -> RegistryUpdate {
@@ -66,11 +126,8 @@ fn checked(options: &RolloutOptions) -> ApiResult<RolloutOptions> {
         .patch_seconds
         .iter()
         .chain([&options.host_timeout_seconds]);
-    if options.down_max() == 0 {
-        return Err(ApiError::invalid(
-            "--max-out and --max-down must be at least 1",
-        ));
-    } else if !times.all(|seconds| *seconds > 0.0 && *seconds <= SECONDS_MAX) {
+    expect_places(options)?;
+    if !times.all(|seconds| *seconds > 0.0 && *seconds <= SECONDS_MAX) {
         return Err(ApiError::invalid(
             "--host-timeout and --patch-time must be above zero, and at most a year",
         ));

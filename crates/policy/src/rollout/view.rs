@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::window::after_open_for;
-use tidewater_api::{Rollout, RolloutHost, RolloutHostState, RolloutState, TurnTimes};
+use tidewater_api::{Rollout, RolloutHost, RolloutHostState, RolloutState, Safeguards, TurnTimes};
 use tidewater_cluster::fleet::Outlook;
 use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::rollouts::{Stage, Stored};
@@ -17,7 +17,7 @@ use super::puts;
 use super::source::Source;
 use crate::facts::bottleneck;
 
-/// A stored rollout. The `brief` form has only the hosts that are out, have failed or are blocked.
+/// A stored rollout. The `brief` form has only the hosts that are out, soak, have failed or are blocked.
 pub fn show(reader: &impl Reader, id: &str, brief: bool) -> ApiResult<Rollout> {
     let outlook = reader.read_briefly(|cluster| cluster.fleet.rollouts.get(id).cloned());
     match brief {
@@ -107,7 +107,8 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
     );
     let busy = rollout
         .hosts_in(Stage::OUT)
-        .chain(rollout.hosts_in(&[Stage::Failed]));
+        .chain(rollout.hosts_in(&[Stage::Failed]))
+        .chain(draft.waves().soaking.keys());
     let host = |name: &HostName| {
         let turn = rollout.turn(name);
         RolloutHost {
@@ -121,6 +122,8 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
             },
             error: turn.error.clone(),
             worker: turn.worker.clone(),
+            soaks_until: draft.waves().soaking.get(name).map(|it| it.until),
+            check_due: draft.check_due(name, || facts(cluster, rollout, name)),
             ..plain_host(name, turn.stage, turn.times)
         }
     };
@@ -139,7 +142,7 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
         reason: entry
             .reason
             .clone()
-            .or_else(|| draft.closure().filter(|_| is_running)),
+            .or_else(|| is_running.then(|| draft.closure().or_else(|| draft.wait_for_soak()))?),
         hosts: BTreeSet::from_iter(busy.chain(hindered.keys().copied()))
             .into_iter()
             .map(host)
@@ -154,6 +157,11 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
         },
         patch_seconds: forecast.map(|it| it.reboot_seconds),
         options: entry.options.clone(),
+        safeguards: Safeguards {
+            soak_seconds: Some(draft.soak().as_secs_f64()),
+            ..entry.safeguards.clone()
+        },
+        waves: draft.waves().shown(),
         started_by: entry.started_by.clone(),
         started_at: entry.started_at,
         ended_at: entry.ended_at,
@@ -174,6 +182,8 @@ fn plain_host(name: &HostName, stage: Stage, times: TurnTimes) -> RolloutHost {
         limited_by: Vec::new(),
         error: None,
         worker: None,
+        soaks_until: None,
+        check_due: None,
         patched: stage == Stage::Patched,
         times,
         expected: TurnTimes::default(),
@@ -184,6 +194,12 @@ fn plain_host(name: &HostName, stage: Stage, times: TurnTimes) -> RolloutHost {
 fn usual_wait(cluster: &Cluster, draft: &Draft, host: &HostName) -> Option<String> {
     let facts = || facts(cluster, draft.stored, host);
     let wait = match draft.turn(host).stage {
+        _ if draft.check_due(host, facts).is_some() => {
+            let id = draft.stored.id();
+            return Some(format!(
+                "it waits for its check. If none runs, run `tidewater rollout work {id} --check CMD`"
+            ));
+        }
         Stage::Draining if facts().is_empty => draft.closure().or_else(|| draft.lack_of_place()),
         Stage::Clearing if draft.turn(host).worker.is_some() => {
             let id = draft.stored.id();

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use tidewater_cluster::fleet::Forecast;
 use tidewater_cluster::store::Group;
 use tidewater_ownership::HostName;
-use tidewater_schedule::{Limits, Stage};
+use tidewater_schedule::{Limits, Stage, Waves};
 
 pub use self::survey::Survey;
 
@@ -23,6 +23,7 @@ pub struct Roll {
     /// Its hosts. Any other is left alone, apart from taking disks.
     pub hosts: BTreeMap<HostName, Stage>,
     pub limits: Limits,
+    pub waves: Waves,
     /// Whether further hosts may go out now.
     pub may_start: bool,
     /// Sets of hosts, each with how many of them may be down at once.

@@ -119,7 +119,7 @@ impl Survey {
         // The rollout's own intent ends when the host is back.
         let emptying = catalog.intents.evacuating(name).filter(|it| it.is_active());
         // A preparation never ends by itself, and must not keep VMs from coming back.
-        let mut emptying = emptying.filter(|it| !it.is_preparing || stage != Stage::Done);
+        let mut emptying = emptying.filter(|it| !it.is_preparing || !stage.is_back());
         let is_closed = emptying.any(|it| it.is_operators() || !stage.is_out());
         self.fleet.hosts.push(pure::Host {
             rack: *racks.entry(rack.clone()).or_insert_with(|| {

@@ -1,7 +1,7 @@
 //! Rollouts from their first host to their last.
 
 use fastrand::Rng;
-use tidewater_schedule::{Limits, Obstacle, Search, Slot, Stage, Strategy, forecast};
+use tidewater_schedule::{Limits, Obstacle, Search, Slot, Stage, Strategy, Waves, forecast};
 
 use crate::world::{Apart, World, add, fill, hosts, limits};
 
@@ -14,10 +14,11 @@ fn any_world(seed: u64) -> World {
         (0..4).map(|host| (add(&mut fleet, 3, &[host]), add(&mut fleet, 4, &[host + 1]))),
     );
     fill(&mut fleet, random.i64(20..60), &mut random);
+    let (max_out, max_down, canary) = (random.usize(1..6), random.usize(1..4), random.usize(..3));
     let limits = Limits {
-        max_out: random.usize(1..6),
-        max_down: random.usize(1..4),
-        canary: random.usize(..3),
+        max_out,
+        max_down,
+        max_out_per_rack: None,
         keep_standbys: random.bool(),
         go_home: random.u8(..3) == 0,
     };
@@ -27,7 +28,31 @@ fn any_world(seed: u64) -> World {
         ..World::new(fleet, limits)
     };
     world.terms.quorums.push((vec![0, 1, 2], 1));
+    world.terms.waves.ends.push(canary);
     world
+}
+
+#[test]
+fn waves_soak_with_no_copy_sent_to_them_and_racks_keep_their_limit() {
+    for seed in 3000..3100 {
+        let mut world = any_world(seed);
+        world.terms.limits.max_out_per_rack = Some(world.random.usize(1..=2));
+        world.terms.waves = Waves {
+            ends: vec![1, world.random.usize(2..9)],
+            soak_seconds: 30.0,
+        };
+        let expected = forecast(&world.fleet, &world.rules, &world.terms, &world.strategy);
+        assert!(expected.blocked.is_empty() && expected.seconds > 60.0);
+        assert_eq!(expected.turns.len(), world.fleet.hosts.len());
+        if seed % 2 == 0 {
+            let (search, mut tries) = (Search::new(&world.fleet, &world.rules, &world.terms), 0..2);
+            (world.strategy, _) = search.improve(world.strategy.clone(), 0.0, seed, |_| {
+                tries.next().is_some()
+            });
+        }
+        let last = world.play(|_| {});
+        world.assert_completed(&last);
+    }
 }
 
 #[test]
@@ -93,10 +118,12 @@ fn a_small_rollout_completes_from_wherever_operators_have_left_its_disks() {
         for stage in [Stage::Draining, Stage::Done, Stage::Done] {
             fleet.hosts[random.usize(..4)].stage = [stage, Stage::Waiting][random.usize(..2)];
         }
+        let (max_out, max_down) = (random.usize(1..=3), random.usize(1..=2));
+        let canary = random.usize(..=2);
         let limits = Limits {
-            max_out: random.usize(1..=3),
-            max_down: random.usize(1..=2),
-            canary: random.usize(..=2),
+            max_out,
+            max_down,
+            max_out_per_rack: None,
             keep_standbys: random.bool(),
             go_home: random.bool(),
         };
@@ -105,6 +132,7 @@ fn a_small_rollout_completes_from_wherever_operators_have_left_its_disks() {
             ..World::new(fleet, limits)
         };
         world.terms.quorums.push((vec![0, 1, 2], 1));
+        world.terms.waves.ends.push(canary);
         if seed % 2 == 0 {
             let (search, mut tries) = (Search::new(&world.fleet, &world.rules, &world.terms), 0..2);
             (world.strategy, _) = search.improve(world.strategy.clone(), 0.0, seed, |_| {

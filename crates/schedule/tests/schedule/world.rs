@@ -39,7 +39,7 @@ pub(crate) fn limits(max_out: usize) -> Limits {
     Limits {
         max_out,
         max_down: max_out,
-        canary: 0,
+        max_out_per_rack: None,
         keep_standbys: true,
         go_home: false,
     }
@@ -168,7 +168,18 @@ impl World {
                 .count();
         assert!(out <= limits.max_out, "{out} hosts are out");
         assert!(down <= limits.max_down);
-        assert!(done >= limits.canary || down + done <= limits.canary);
+        let back = self.count(Stage::is_back);
+        assert!((self.terms.waves.ends.iter()).all(|end| done >= *end || down + back <= *end));
+        let is_out = |host: &usize| {
+            let is_source = self.sources.contains(host) || sending.contains(host);
+            hosts[*host].stage.is_out() || (is_source && hosts[*host].stage == Stage::Waiting)
+        };
+        for rack in 0..self.fleet.uplinks.len() {
+            let members = (0..hosts.len()).filter(|it| hosts[*it].rack == rack);
+            assert!(
+                members.filter(is_out).count() <= limits.max_out_per_rack.unwrap_or(usize::MAX)
+            );
+        }
         for (members, most) in &self.terms.quorums {
             assert!(
                 members
@@ -195,8 +206,8 @@ impl World {
             .filter_map(|it| it.transfer);
         transfers.for_each(|it| {
             assert!(
-                !hosts[it.to].stage.is_out(),
-                "{} takes a disk while it is out",
+                !hosts[it.to].stage.is_away(),
+                "{} takes a disk while it is out or soaks",
                 it.to
             )
         });
@@ -207,6 +218,7 @@ impl World {
 
     /// Ends one move, or advances one host. Returns whether there was any.
     fn step(&mut self) -> bool {
+        let when_back = self.terms.waves.stage_after(self.count(Stage::is_back));
         let Fleet { hosts, groups, .. } = &mut self.fleet;
         let leaving = if self.terms.limits.keep_standbys {
             1
@@ -218,7 +230,7 @@ impl World {
                 .iter()
                 .flat_map(|it| it.places.iter().take(leaving))
                 .all(|it| it.host != *host),
-            stage => matches!(stage, Stage::Down { .. }),
+            stage => matches!(stage, Stage::Down { .. } | Stage::Soaking { .. }),
         };
         let moving = (0..groups.len())
             .filter(|it| groups[*it].places.iter().any(|it| it.transfer.is_some()));
@@ -232,6 +244,7 @@ impl World {
             Some(Err(host)) if hosts[host].stage == Stage::Draining => {
                 hosts[host].stage = Stage::Ready
             }
+            Some(Err(host)) if hosts[host].stage.is_out() => hosts[host].stage = when_back,
             Some(Err(host)) => hosts[host].stage = Stage::Done,
             None => return false,
         }

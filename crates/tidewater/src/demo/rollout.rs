@@ -3,8 +3,8 @@
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use tidewater_api::{
-    Client, FinishHost, Rollout, RolloutHostState, RolloutOptions, RolloutState, StartRollout,
-    TakeHost,
+    Client, FinishHost, Rollout, RolloutHostState, RolloutOptions, RolloutState, Safeguards,
+    StartRollout, TakeHost,
 };
 use tokio::time::{Duration, sleep};
 
@@ -22,12 +22,18 @@ pub(super) async fn run(
     client: &Client,
     machines: Vec<Machine>,
 ) -> Result<Rollout> {
-    remark("Their guests are writing. Now: tidewater rollout start --no-reboot --all --max-out 1");
+    remark(
+        "Their guests are writing. Now: tidewater rollout start --no-reboot --all --max-out 1 --soak 2s",
+    );
     let order = StartRollout {
         all: true,
         options: RolloutOptions {
             patch_seconds: Some(REBOOT.as_secs_f64()),
             ..RolloutOptions::default()
+        },
+        safeguards: Safeguards {
+            soak_seconds: Some(2.0),
+            ..Safeguards::default()
         },
         ..StartRollout::default()
     };

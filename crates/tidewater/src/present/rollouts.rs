@@ -42,7 +42,8 @@ impl ForPeople for Rollout {
             ("state", stored(self.state.to_string())),
             ("because", self.reason.clone()),
             ("hosts", Some(rollout_tally(self))),
-            ("limits", Some(limits(&self.options))),
+            ("limits", Some(limits(self))),
+            ("waves", waves(self)),
             ("windows", (!windows.is_empty()).then_some(windows)),
             (
                 "started",
@@ -104,7 +105,29 @@ impl ForPeople for Rollout {
     }
 }
 
-fn limits(options: &RolloutOptions) -> String {
+/// Each wave's hosts that are done, such as `1 of 1, 2 of 5 (2 soaking), 0 of 40; each but the last soaks for 10m`.
+fn waves(rollout: &Rollout) -> Option<String> {
+    let waves = rollout.waves.iter().map(|wave| {
+        let soaking = (wave.soaking > 0).then(|| format!(" ({} soaking)", wave.soaking));
+        format!(
+            "{} of {}{}",
+            wave.done,
+            wave.hosts,
+            soaking.unwrap_or_default()
+        )
+    });
+    let soak = (rollout.safeguards.soak_seconds.filter(|it| *it > 0.0))
+        .map(|it| format!("; each but the last soaks for {}", show_seconds(it)));
+    (rollout.waves.len() > 1).then(|| Vec::from_iter(waves).join(", ") + &soak.unwrap_or_default())
+}
+
+fn limits(
+    Rollout {
+        options,
+        safeguards,
+        ..
+    }: &Rollout,
+) -> String {
     let RolloutOptions {
         max_out,
         canary,
@@ -118,6 +141,7 @@ fn limits(options: &RolloutOptions) -> String {
     let switches = [
         (options.keep_standbys, ", keep-standbys"),
         (options.returns, ", return"),
+        (safeguards.check, ", check"),
         (options.expect_reboot, ", expect-reboot"),
         (options.allow_controller_outage, ", allow-controller-outage"),
     ];
@@ -127,8 +151,11 @@ fn limits(options: &RolloutOptions) -> String {
             .filter(|(is_on, _)| *is_on)
             .map(|(_, name)| *name),
     );
+    let per_rack = (safeguards.max_out_per_rack)
+        .map(|most| format!(", max-out-per-rack {most}"))
+        .unwrap_or_default();
     format!(
-        "max-out {max_out}, max-down {max_down}, canary {canary}, max-failures {max_failures}, host-timeout {timeout}{switches}"
+        "max-out {max_out}{per_rack}, max-down {max_down}, canary {canary}, max-failures {max_failures}, host-timeout {timeout}{switches}"
     )
 }
 
@@ -150,7 +177,7 @@ pub(crate) fn rollout_left(rollout: &Rollout) -> Option<String> {
         .then(|| time.unwrap_or("an unknown time".to_owned()) + &bytes.unwrap_or_default())
 }
 
-/// Why a host has failed or is blocked, or else who is patching it or what limits its copies.
+/// Why a host has failed or is blocked, or else who is patching it, how long it soaks, or what limits its copies.
 pub(crate) fn host_note(host: &RolloutHost) -> String {
     let worker = host
         .worker
@@ -160,6 +187,7 @@ pub(crate) fn host_note(host: &RolloutHost) -> String {
         .clone()
         .or(host.blocked_by.clone())
         .or(worker)
+        .or_else(|| Some(format!("soaks until {}", moment(host.soaks_until?))))
         .or_else(|| Some(format!("limited by {}", bottlenecks(&host.limited_by)?)))
         .unwrap_or_default()
 }

@@ -15,9 +15,13 @@ impl Job for Rollout {
     }
 
     fn wait_command(&self) -> String {
-        match self.options.exec {
-            true => format!("rollout work {} --exec CMD", self.id),
-            false => format!("rollout show {} --wait", self.id),
+        let hands = [
+            (self.options.exec, " --exec CMD"),
+            (self.safeguards.check, " --check CMD"),
+        ];
+        match String::from_iter(hands.iter().filter(|it| it.0).map(|it| it.1)).as_str() {
+            "" => format!("rollout show {} --wait", self.id),
+            hands => format!("rollout work {}{hands}", self.id),
         }
     }
 

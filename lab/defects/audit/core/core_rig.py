@@ -20,7 +20,7 @@ import units
 from drive import Drive, sh, verdict  # noqa: F401
 
 BIN, ROOT, MIB, IS_CONTROL, T0 = rig.BIN, rig.ROOT, 1 << 20, 'control' in sys.argv, time.time()
-ENV = dict(os.environ, TIDEWATER_CONTROLLER='10.9.0.100:7400', TIDEWATER_INSECURE='1', TIDEWATER_ACCEPT_SHARED_DRIVE='true', NO_COLOR='1')
+ENV = dict(os.environ, TIDEWATER_CONTROLLER='10.9.0.100:7400', TIDEWATER_INSECURE='1', TIDEWATER_ACCEPT_SHARED_DRIVE='true', TIDEWATER_SOAK='0', NO_COLOR='1')
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 sh('ip link add switch type bridge && ip address add 10.9.0.100/24 dev switch && ip link set switch address 02:00:00:00:00:01 up')
 H = {}

@@ -22,7 +22,7 @@ if not os.environ.get('CLUSTER_INSIDE'):
 import nbd
 
 BIN, ROOT, now = os.path.abspath(os.environ['TIDEWATER_BINARY']), '/dev/shm/c', time.monotonic
-ENV = dict(os.environ, TIDEWATER_INSECURE='1', TIDEWATER_ACCEPT_SHARED_DRIVE='true', NO_COLOR='1', ETCDCTL_API='3')
+ENV = dict(os.environ, TIDEWATER_INSECURE='1', TIDEWATER_ACCEPT_SHARED_DRIVE='true', TIDEWATER_SOAK='0', NO_COLOR='1', ETCDCTL_API='3')
 START, MAIN, machines, settings = now(), os.getpid(), {}, {'tls': False}
 def clock(): return round(now() - START, 5)
 def say(*words): sys.stdout.write(f'{clock():7.2f} {time.strftime("%H:%M:%S")} ' + ' '.join(map(str, words)) + '\n')

@@ -25,7 +25,7 @@ import nbd
 
 BIN = os.path.abspath(os.environ.get('TIDEWATER_BINARY', 'target/debug/tidewater'))
 ROOT, MIB, IS_CONTROL = tempfile.mkdtemp(prefix='tw'), 1 << 20, 'control' in sys.argv
-ENV = {'PATH': os.environ['PATH'] + ':/usr/sbin:/sbin', 'TIDEWATER_CONTROLLER': '127.0.0.1:7400', 'TIDEWATER_INSECURE': '1', 'TIDEWATER_ACCEPT_SHARED_DRIVE': 'true', 'ETCDCTL_API': '3'}
+ENV = {'PATH': os.environ['PATH'] + ':/usr/sbin:/sbin', 'TIDEWATER_CONTROLLER': '127.0.0.1:7400', 'TIDEWATER_INSECURE': '1', 'TIDEWATER_SOAK': '0', 'TIDEWATER_ACCEPT_SHARED_DRIVE': 'true', 'ETCDCTL_API': '3'}
 started, mounts, hosts, agents, BEGAN = [], [], [], {}, time.monotonic()
 @atexit.register
 def clean():

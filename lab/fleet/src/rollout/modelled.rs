@@ -6,6 +6,7 @@ use std::time::Instant;
 use anyhow::Result;
 use tidewater_schedule::{
     Fleet, Forecast, Group, Host, Layout, Limits, Place, Rules, Search, Slot, Stage, Strategy,
+    Terms,
 };
 use tidewater_space::{Account, FillMax, copy_bytes};
 
@@ -114,7 +115,7 @@ fn play(description: &Description, options: &Options, seed: u64) -> Forecast {
     let limits = Limits {
         max_out: description.max_hosts_out,
         max_down: order.max_down.unwrap_or(description.max_hosts_out),
-        canary: order.canary,
+        max_out_per_rack: None,
         keep_standbys: !order.move_standbys,
         go_home: order.go_home,
     };
@@ -128,7 +129,8 @@ fn play(description: &Description, options: &Options, seed: u64) -> Forecast {
         Start::OutAndBack => strategy.returns_from = usize::MAX,
     }
     let mut tries = 0..options.tries;
-    let terms = limits.into();
+    let mut terms = Terms::from(limits);
+    terms.waves.ends.push(order.canary);
     let search = Search::new(&fleet, &links, &terms);
     let (_, forecast) = search.improve(strategy, 0.0, seed, |_| tries.next().is_some());
     forecast

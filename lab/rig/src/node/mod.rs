@@ -270,6 +270,7 @@ impl Node {
         let mut command = self.place.command(&launch.program);
         command.env("TIDEWATER_STALL_DIR", self.stall_dir());
         command.env("TIDEWATER_ACCEPT_SHARED_DRIVE", "true");
+        command.env("TIDEWATER_SOAK", "0");
         command.envs(self.clock.iter().flat_map(WallClock::environment));
         adjust(command.args(&launch.args).envs(launch.env.iter().cloned()));
         let process = slot.insert(self.sandbox.spawn(&self.name, &mut command)?);

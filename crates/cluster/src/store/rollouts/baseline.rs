@@ -47,16 +47,25 @@ impl Baseline {
         }
     }
 
-    /// What the host lacks `now`. It need not have the drives that an operator has `retired`.
-    pub fn lack(&self, now: &Self, retired: &BTreeSet<DriveId>) -> Option<&'static str> {
+    /// What the host lacks of its storage `now`. It need not have the drives that an operator has `retired`.
+    pub fn lack_of_storage(&self, now: &Self, retired: &BTreeSet<DriveId>) -> Option<&'static str> {
         if self.directory.is_some() && self.directory != now.directory {
             Some(
                 "its --data is not the directory that it had, so its drive may be blank or not mounted",
             )
         } else if now.faulty_drives > self.faulty_drives
-            || !(&self.drives - retired).is_subset(&now.drives)
+            || !(self.drives.difference(retired)).all(|it| now.drives.contains(it))
         {
             Some("one of its drives is missing or has failed")
+        } else {
+            None
+        }
+    }
+
+    /// All that the host lacks `now`.
+    pub fn lack(&self, now: &Self, retired: &BTreeSet<DriveId>) -> Option<&'static str> {
+        if let Some(lack) = self.lack_of_storage(now, retired) {
+            Some(lack)
         } else if now.seats < self.seats {
             Some("its controller or its member of etcd does not answer")
         } else if self.is_port_open && !now.is_port_open {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tidewater_api::{RolloutHostState, RolloutOptions, RolloutState, TurnTimes};
+use tidewater_api::{RolloutHostState, RolloutOptions, RolloutState, Safeguards, TurnTimes};
 use tidewater_ownership::{DiskId, HostName};
 
 use super::baseline::Baseline;
@@ -16,6 +16,8 @@ use crate::store::intents::Group;
 pub struct RolloutEntry {
     pub id: String,
     pub options: RolloutOptions,
+    #[serde(default, skip_serializing_if = "Safeguards::is_default")]
+    pub safeguards: Safeguards,
     pub state: RolloutState,
     /// Why the rollout has stopped, unless an operator told it to.
     pub reason: Option<String>,
@@ -33,6 +35,7 @@ impl RolloutEntry {
         Self {
             id,
             options,
+            safeguards: Safeguards::default(),
             state: RolloutState::Running,
             reason: None,
             failures: 0,
@@ -41,6 +44,16 @@ impl RolloutEntry {
             started_at: now,
             ended_at: None,
         }
+    }
+
+    /// How many of the rollout's `hosts` must be done for each wave to be, the canaries first.
+    pub fn wave_ends(&self, hosts: usize) -> impl Iterator<Item = usize> {
+        let later = self.safeguards.waves.iter().map(move |it| it.of(hosts));
+        let sizes = [self.options.canary].into_iter().chain(later);
+        sizes.filter(|size| *size > 0).scan(0_usize, |end, size| {
+            *end = end.saturating_add(size);
+            Some(*end)
+        })
     }
 }
 
@@ -77,6 +90,12 @@ pub struct Turn {
     /// The host as it was before its first patch. It outlasts every stage.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before: Option<Baseline>,
+    /// The boot in which a host that is done must stay, unless that is unknown or an operator may reboot it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub boot: Option<u64>,
+    /// The latest moment after which a host that is done has passed the operator's check, if that was awaited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked_since: Option<Timestamp>,
 }
 
 /// The stages of a turn, in their usual order.

@@ -1,6 +1,6 @@
 //! What operators and workers can ask of a rollout. Asking for what already holds changes nothing, and succeeds.
 
-use tidewater_api::{FinishHost, RolloutState, TakeHost};
+use tidewater_api::{FinishHost, RolloutState, SetRollout, TakeHost};
 use tidewater_cluster::store::rollouts::{Stage, Turn};
 use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_ownership::HostName;
@@ -8,7 +8,7 @@ use tidewater_ownership::HostName;
 use super::{Draft, Facts};
 
 /// Bounds the texts that callers can have stored for each host.
-const TEXT_CHARACTERS_MAX: usize = 300;
+const TEXT_CHARACTERS_MAX: usize = 500;
 
 impl Draft<'_> {
     /// Pauses, resumes or cancels the rollout. Resuming it after a halt forgives the failures until then.
@@ -23,6 +23,18 @@ impl Draft<'_> {
         }
         (self.entry.state, self.entry.reason) = (state, None);
         self.entry.ended_at = state.is_final().then_some(self.now);
+        Ok(())
+    }
+
+    /// Changes the limits. They bind whenever a host goes out or gets a place, so none that has is called back.
+    pub(crate) fn set_limits(&mut self, request: &SetRollout) -> ApiResult<()> {
+        self.expect_unfinished()?;
+        let (options, safeguards) = (&mut self.entry.options, &mut self.entry.safeguards);
+        options.max_out = request.max_out.unwrap_or(options.max_out);
+        options.max_down = request.max_down.or(options.max_down);
+        safeguards.max_out_per_rack = request.max_out_per_rack.or(safeguards.max_out_per_rack);
+        safeguards.soak_seconds = request.soak_seconds.or(safeguards.soak_seconds);
+        self.waves.take();
         Ok(())
     }
 
@@ -93,7 +105,7 @@ impl Draft<'_> {
                          `tidewater rollout skip {id} --host {host}` and `tidewater host uncordon {host}`"
                     )));
                 }
-                None => _ = self.enter(host, Stage::Done),
+                None => self.enter_done(host, facts),
             },
             (stage, Some(why)) if stage == Stage::Done || turn.may_be_patching() => {
                 self.fail(host, tidy(why))
@@ -145,7 +157,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn member(&self, host: &HostName) -> ApiResult<&Turn> {
+    pub(super) fn member(&self, host: &HostName) -> ApiResult<&Turn> {
         let id = &self.entry.id;
         match self.stored.parts.roster.contains(host) {
             true => Ok(self.turn(host)),
@@ -155,7 +167,7 @@ impl Draft<'_> {
         }
     }
 
-    fn expect_unfinished(&self) -> ApiResult<()> {
+    pub(super) fn expect_unfinished(&self) -> ApiResult<()> {
         let (id, state) = (&self.entry.id, self.entry.state);
         match state.is_final() {
             true => Err(ApiError::conflict(format!(
@@ -167,7 +179,7 @@ impl Draft<'_> {
 }
 
 /// `text` as one line of bounded length.
-fn tidy(text: &str) -> String {
+pub(super) fn tidy(text: &str) -> String {
     let characters = text.chars().take(TEXT_CHARACTERS_MAX);
     characters
         .map(|it| if it.is_control() { ' ' } else { it })

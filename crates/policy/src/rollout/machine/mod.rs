@@ -8,16 +8,18 @@
 //! These things stay true:
 //!
 //! - At most `max_out` hosts are out, and at most `max_down` of them have a *place*, from `Clearing` on.
-//! - No host but the canaries has a place until the canaries are done.
+//! - No host gets a place until every earlier wave is done and has soaked (`waves`). The canaries are the first wave.
 //! - A host is handed out only while the rollout runs, a window is open, and nothing depends on the host.
 //! - A host that was ever ready keeps its place until it is back, has failed, or an operator says otherwise. An
 //!   orchestrator need not say that it has begun to patch it, so not even a cancellation opens it at once.
 //! - A host is done only if it has all that it had before its first patch. No step lowers that baseline.
-//! - While a host that is done is silent, no host is handed out, and the rollout does not complete. Suppose that a patch
-//!   kills its host a minute after the reboot. That host then fails like any other, which by default halts the rollout.
+//! - While a host that is done may be unwell, no host is handed out, and the rollout does not complete (`watch`).
 
 mod commands;
+mod watch;
+mod waves;
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
@@ -25,6 +27,10 @@ use tidewater_api::units::show_seconds;
 use tidewater_api::{RolloutState, TurnTimes};
 use tidewater_cluster::store::rollouts::{Baseline, RolloutEntry, Stage, Stored, Turn};
 use tidewater_ownership::HostName;
+
+pub(crate) use self::watch::{Knowledge, Sign, Symptom};
+use self::waves::Waves;
+pub(crate) use self::waves::{soak_end, soak_of};
 
 /// How many turns one step may change. Each takes up to four of a transaction's 127 operations.
 pub const TURNS_PER_STEP_MAX: usize = 30;
@@ -46,6 +52,10 @@ pub struct Facts {
     pub is_current: bool,
     /// Whether the host is silent, and had no disk or guest when it was last heard.
     pub is_off: bool,
+    /// Whether the host is cordoned, and has neither a guest nor a copy in use.
+    pub is_emptied: bool,
+    /// The host's present boot, if that is known and the registry may store it.
+    pub boot: Option<u64>,
     /// What the host lacks of what it had before it went down.
     pub lack: Option<&'static str>,
     /// What works on it now.
@@ -54,12 +64,11 @@ pub struct Facts {
     pub before_failure: Option<Baseline>,
 }
 
-/// A host that is done, and does not report although nobody has powered it off.
-#[derive(Clone, Debug)]
-pub(crate) struct Silence {
-    pub host: HostName,
-    /// Whether this leader has heard other hosts for long enough to call this one down.
-    pub is_certain: bool,
+impl Facts {
+    /// Whether a host that has been patched has shown that it has all that it had.
+    fn is_back(&self) -> bool {
+        self.is_current && self.lack.is_none()
+    }
 }
 
 /// One step of a rollout, which is stored as a whole or not at all.
@@ -70,7 +79,8 @@ pub struct Draft<'a> {
     /// The turns that this step changes.
     pub turns: BTreeMap<HostName, Turn>,
     now: Timestamp,
-    silences: Vec<Silence>,
+    knowledge: Knowledge<'a>,
+    waves: OnceCell<Waves>,
 }
 
 impl<'a> Draft<'a> {
@@ -80,20 +90,14 @@ impl<'a> Draft<'a> {
             entry: stored.entry.value.clone(),
             turns: BTreeMap::new(),
             now,
-            silences: Vec::new(),
+            knowledge: Knowledge::default(),
+            waves: OnceCell::new(),
         }
     }
 
-    /// A step that knows which of the patched hosts are silent.
-    pub(crate) fn knowing(self, silences: Vec<Silence>) -> Self {
-        Self { silences, ..self }
-    }
-
-    /// Why the patch is in doubt, if a host that has had it is silent.
-    pub fn doubt(&self) -> Option<String> {
-        let mut hosts = self.silences.iter().map(|it| &it.host);
-        let host = hosts.find(|host| self.turn(host).stage == Stage::Done)?;
-        Some(format!("{host} has been patched, and does not report"))
+    /// A step that knows more than the rollout's entries. Only such a step may advance a host.
+    pub(crate) fn knowing(self, knowledge: Knowledge<'a>) -> Self {
+        Self { knowledge, ..self }
     }
 
     pub fn is_unchanged(&self) -> bool {
@@ -115,7 +119,20 @@ impl<'a> Draft<'a> {
         self.stored.count(stages) + gained.count() - lost.count()
     }
 
+    /// The hosts that are in one of `stages` after this step.
+    fn hosts_in(&self, stages: &'static [Stage]) -> impl Iterator<Item = &HostName> {
+        let unchanged = (self.stored.hosts_in(stages)).filter(|it| !self.turns.contains_key(*it));
+        let changed = (self.turns.iter()).filter(|(_, turn)| stages.contains(&turn.stage));
+        unchanged.chain(changed.map(|(host, _)| host))
+    }
+
     fn enter(&mut self, host: &HostName, stage: Stage) -> &mut Turn {
+        if [stage, self.turn(host).stage]
+            .iter()
+            .any(|it| Stage::ENDED.contains(it))
+        {
+            self.waves.take();
+        }
         let turn =
             (self.turns.entry(host.clone())).or_insert_with(|| self.stored.turn(host).clone());
         turn.stage = stage;
@@ -132,7 +149,18 @@ impl<'a> Draft<'a> {
         if !stage.has_place() {
             (turn.ready_at, turn.worker, turn.error) = (None, None, None);
         }
+        if stage != Stage::Done {
+            (turn.boot, turn.checked_since) = (None, None);
+        }
         turn
+    }
+
+    /// Calls `host` done, so that its soak begins. One that had failed has no time for its patch, which would mislead the estimate.
+    fn enter_done(&mut self, host: &HostName, facts: &Facts) {
+        let (had_failed, now) = (self.turn(host).stage == Stage::Failed, self.now);
+        let turn = self.enter(host, Stage::Done);
+        turn.times.down_at.take_if(|_| had_failed);
+        (turn.times.ended_at, turn.boot) = (Some(now), facts.boot);
     }
 
     /// Like [`Self::enter`], for a host that has yet to be patched. Its baseline takes in what the host has now.
@@ -162,24 +190,28 @@ impl<'a> Draft<'a> {
         }
     }
 
-    fn awaits_canaries(&self) -> bool {
-        self.count(&[Stage::Done]) < self.entry.options.canary
-    }
-
     /// Why no further host may get a place now, if none may.
     pub(crate) fn lack_of_place(&self) -> Option<String> {
-        let (options, placed) = (&self.entry.options, self.count(Stage::PLACED));
-        if self.awaits_canaries() && placed + self.count(&[Stage::Done]) >= options.canary {
-            Some("the canaries are not back yet".to_owned())
-        } else {
-            (placed >= options.down_max()).then(|| "as many hosts are down as may be".to_owned())
-        }
+        self.end_of_wave().or_else(|| {
+            (self.count(Stage::PLACED) >= self.entry.options.down_max())
+                .then(|| "as many hosts are down as may be".to_owned())
+        })
+    }
+
+    fn is_rack_full(&self, host: &HostName) -> bool {
+        let rack = |host| self.knowledge.racks?.rack(host);
+        let neighbours = || {
+            self.hosts_in(Stage::OUT)
+                .filter(|it| rack(it) == rack(host))
+        };
+        (self.entry.safeguards.max_out_per_rack).is_some_and(|most| neighbours().count() >= most)
     }
 
     /// Lets a waiting host begin to drain, if it may.
     pub fn drain(&mut self, host: &HostName) {
         if self.turn(host).stage == Stage::Waiting
             && self.count(Stage::OUT) < self.entry.options.max_out
+            && !self.is_rack_full(host)
             && self.closure().is_none()
         {
             self.enter(host, Stage::Draining);
@@ -216,7 +248,7 @@ impl<'a> Draft<'a> {
 
     /// Takes each host that is out to its next stage, if its `facts` allow that.
     pub fn advance(&mut self, facts: impl Fn(&HostName) -> Facts) {
-        self.fail_silent_hosts();
+        self.watch();
         let stored = self.stored;
         let mut hosts = Vec::from_iter(stored.hosts_in(Stage::OUT));
         // A failure must halt the rollout before any host moves up. Places go to those that have been out longest.
@@ -231,23 +263,6 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// A halted rollout fails no more of them until it is resumed. A leader that is cut off from most of the fleet would
-    /// otherwise cordon every host that has been patched.
-    fn fail_silent_hosts(&mut self) {
-        if matches!(
-            self.entry.state,
-            RolloutState::Running | RolloutState::Paused
-        ) {
-            let dead = self.silences.iter().filter(|it| it.is_certain);
-            for host in Vec::from_iter(dead.take(TURNS_PER_STEP_MAX).map(|it| it.host.clone())) {
-                self.fail(
-                    &host,
-                    "it stopped reporting after it was patched".to_owned(),
-                );
-            }
-        }
-    }
-
     fn advance_host(&mut self, host: &HostName, turn: &Turn, facts: Facts) {
         let is_open = || self.closure().is_none();
         let since = |moment: Option<Timestamp>| moment.map(|at| self.now.duration_since(at));
@@ -258,7 +273,9 @@ impl<'a> Draft<'a> {
         let boot = turn.before.as_ref().map_or(0, |it| it.boot);
         let next = match turn.stage {
             _ if facts.is_removed => Stage::Skipped,
-            Stage::Patched if facts.is_current && facts.lack.is_none() => Stage::Done,
+            // A check that nobody runs is no fault of the host, so that does not time out.
+            Stage::Patched if self.needs_checks() && facts.is_back() => return,
+            Stage::Patched if facts.is_back() => return self.enter_done(host, &facts),
             // Only its silence had suggested a patch, and it has not rebooted.
             Stage::Down
                 if turn.worker.is_none() && facts.is_safe && boot == facts.baseline.boot =>
@@ -329,7 +346,7 @@ impl<'a> Draft<'a> {
     }
 
     fn fail(&mut self, host: &HostName, why: String) {
-        let is_canary = self.awaits_canaries();
+        let is_canary = self.is_canary(host);
         self.entry.failures += 1;
         if is_canary || self.entry.failures > self.entry.options.max_failures {
             let role = if is_canary { "the canary " } else { "" };

@@ -1,22 +1,45 @@
 use jiff::{SignedDuration, Timestamp};
-use tidewater_api::{FinishHost, RolloutOptions, RolloutState, TakeHost};
+use tidewater_api::{
+    CheckedHost, FinishHost, RolloutOptions, RolloutState, SetRollout, TakeHost, WaveSize,
+};
 use tidewater_cluster::ApiResult;
 use tidewater_cluster::store::Versioned;
 use tidewater_cluster::store::rollouts::{Parts, RolloutEntry, Stage, Stored};
 use tidewater_ownership::HostName;
 
-use super::{Draft, Facts, Silence, UNTAKEN_MAX};
+use super::watch::Racks;
+use super::{Draft, Facts, Knowledge, Sign, Symptom, UNTAKEN_MAX};
+
+const SOAK: SignedDuration = SignedDuration::from_mins(10);
+const NOBODY: [usize; 0] = [];
 
 /// A rollout whose steps are applied at once.
 struct World {
     entry: Versioned<RolloutEntry>,
     parts: Parts,
     now: Timestamp,
-    silences: Vec<Silence>,
+    signs: Vec<Sign>,
 }
 
 fn host(number: usize) -> HostName {
     format!("h{number}").parse().unwrap()
+}
+
+fn sign(number: usize, symptom: Symptom) -> Sign {
+    Sign {
+        host: host(number),
+        symptom,
+        is_emptied: false,
+    }
+}
+
+#[derive(Debug)]
+struct OddAndEven;
+
+impl Racks for OddAndEven {
+    fn rack(&self, host: &HostName) -> Option<&str> {
+        Some(["even", "odd"][usize::from(host.as_str().as_bytes()[1] % 2)])
+    }
 }
 
 fn versioned<T>(value: T) -> Versioned<T> {
@@ -41,7 +64,7 @@ impl World {
             entry: versioned(RolloutEntry::new("r".to_owned(), options, "anyone", now)),
             parts: Parts::new((0..hosts).map(host).collect()),
             now,
-            silences: Vec::new(),
+            signs: Vec::new(),
         }
     }
 
@@ -53,7 +76,11 @@ impl World {
     }
 
     fn step<T>(&mut self, act: impl FnOnce(&mut Draft) -> T) -> T {
-        let mut draft = Draft::new(self.stored(), self.now).knowing(self.silences.clone());
+        let mut draft = Draft::new(self.stored(), self.now).knowing(Knowledge {
+            default_soak: SignedDuration::ZERO,
+            racks: Some(&OddAndEven),
+            signs: self.signs.clone(),
+        });
         let result = act(&mut draft);
         let Draft { entry, turns, .. } = draft;
         self.entry.value = entry;
@@ -85,6 +112,43 @@ impl World {
             worker: worker.map(str::to_owned),
         };
         self.step(|draft| draft.finish(&host(number), &request, &well()))
+    }
+
+    /// A rollout of nine hosts, in waves of 1, 3 and the rest, which soak for [`SOAK`].
+    fn in_waves(max_failures: usize) -> Self {
+        let options = RolloutOptions {
+            max_out: 9,
+            max_failures,
+            ..RolloutOptions::default()
+        };
+        let mut world = Self::new(9, options);
+        let safeguards = &mut world.entry.value.safeguards;
+        safeguards.waves = vec![WaveSize::Percent(25.0)];
+        safeguards.soak_seconds = Some(SOAK.as_secs_f64());
+        world
+    }
+
+    /// Patches every host that is handed out now, and returns those.
+    fn patch_all(&mut self) -> Vec<usize> {
+        self.settle();
+        let ready = Vec::from_iter((0..9).filter(|it| self.stage(*it) == Stage::Ready));
+        ready
+            .iter()
+            .for_each(|it| self.finish(*it, None, false).unwrap());
+        self.settle();
+        ready
+    }
+
+    /// Reports a check of a host, which began when the host had the `check_due` that it has now.
+    fn check(&mut self, number: usize, has_failed: bool) {
+        self.step(|draft| {
+            let (host, ended_at) = (host(number), draft.turn(&host(number)).times.ended_at);
+            let request = CheckedHost {
+                since: draft.check_due(&host, well).or(ended_at).unwrap(),
+                failure: has_failed.then(|| "bad".to_owned()),
+            };
+            draft.take_check(&host, &request, &well()).unwrap();
+        });
     }
 
     fn stage(&self, number: usize) -> Stage {
@@ -285,27 +349,131 @@ fn a_silent_patched_host_holds_up_the_rollout_and_a_dead_one_counts_as_a_failure
         world.finish(0, None, false).unwrap();
         world.step(|draft| draft.advance(|_| well()));
         let silence = |is_certain| {
-            let host = host(0);
-            vec![Silence { host, is_certain }]
+            let dead = Symptom::Fault("it stopped reporting");
+            vec![sign(0, if is_certain { dead } else { Symptom::Silence })]
         };
-        world.silences = silence(false);
+        world.signs = silence(false);
         world.settle();
         assert_eq!(
             [0, 1].map(|it| world.stage(it)),
             [Stage::Done, Stage::Clearing]
         );
 
-        world.silences.clear();
+        world.signs.clear();
         world.settle();
-        world.silences = silence(false);
+        world.signs = silence(false);
         assert!(world.take(1, "a", well()).is_err());
         world.finish(1, None, false).unwrap();
         world.settle();
         world.step(|draft| draft.complete());
         assert_eq!(world.entry.state, RolloutState::Running);
 
-        world.silences = silence(true);
+        world.signs = silence(true);
         world.step(|draft| draft.advance(|_| well()));
         assert_eq!((world.stage(0), world.entry.state), (Stage::Failed, state));
     }
+}
+
+#[test]
+fn each_wave_soaks_and_is_heard_afterwards_before_the_next_and_the_last_does_not() {
+    let mut world = World::in_waves(0);
+    for wave in [&[0][..], &[1, 2, 3]] {
+        assert_eq!(world.patch_all(), wave);
+        world.now += SOAK - SignedDuration::from_secs(1);
+        assert_eq!(world.patch_all(), NOBODY);
+        world.now += SignedDuration::from_secs(1);
+        world.signs = vec![sign(wave[0], Symptom::Unheard)];
+        assert_eq!(world.patch_all(), NOBODY);
+        world.signs.clear();
+    }
+    assert_eq!(world.patch_all().len(), 5);
+    assert!(world.step(|draft| draft.waves().soaking.is_empty()));
+    world.step(|draft| draft.complete());
+    assert_eq!(world.entry.state, RolloutState::Completed);
+}
+
+#[test]
+fn a_canary_that_fails_in_its_soak_halts_even_if_it_is_cordoned_and_soaks_anew_once_it_is_repaired()
+{
+    let mut world = World::in_waves(5);
+    world.patch_all();
+    world.signs = vec![Sign {
+        is_emptied: true,
+        ..sign(0, Symptom::Fault("it rebooted again"))
+    }];
+    world.settle();
+    assert_eq!(
+        (world.stage(0), world.entry.state),
+        (Stage::Failed, RolloutState::Halted)
+    );
+
+    let signs = std::mem::take(&mut world.signs);
+    world.now += SOAK;
+    world.finish(0, None, false).unwrap();
+    (world.step(|draft| draft.set_state(RolloutState::Running))).unwrap();
+    assert_eq!(world.patch_all(), NOBODY);
+    // After its soak, an operator may reboot it.
+    (world.now, world.signs) = (world.now + SOAK, signs);
+    assert_eq!(world.patch_all(), [1, 2, 3]);
+}
+
+#[test]
+fn another_host_takes_the_place_of_one_that_fails_in_a_later_wave() {
+    let mut world = World::in_waves(1);
+    world.patch_all();
+    world.now += SOAK;
+    world.patch_all();
+    world.now += SOAK / 2;
+    world.check(2, true);
+    assert_eq!(world.patch_all(), [4]);
+    world.now += SOAK / 2;
+    assert_eq!(world.patch_all(), NOBODY);
+    world.check(0, true);
+    assert_eq!(world.entry.state, RolloutState::Halted);
+}
+
+#[test]
+fn a_host_must_pass_its_check_to_be_done_and_again_after_its_soak() {
+    let mut world = World::in_waves(0);
+    world.entry.value.safeguards.check = true;
+    world.patch_all();
+    world.now += SignedDuration::from_hours(2);
+    world.settle();
+    assert_eq!(world.stage(0), Stage::Patched);
+    world.check(0, false);
+    assert_eq!(world.stage(0), Stage::Done);
+
+    // This check began before the end of the soak.
+    let early = CheckedHost {
+        since: world.now,
+        failure: None,
+    };
+    world.now += SOAK;
+    (world.step(|draft| draft.take_check(&host(0), &early, &well()))).unwrap();
+    assert_eq!(world.patch_all(), NOBODY);
+    world.check(0, false);
+    assert_eq!(world.patch_all(), [1, 2, 3]);
+}
+
+#[test]
+fn new_limits_bind_the_next_hosts() {
+    let mut world = World::in_waves(0);
+    world.entry.value.safeguards.max_out_per_rack = Some(1);
+    world.patch_all();
+    assert_eq!(
+        Vec::from_iter(world.stored().hosts_in(Stage::OUT)),
+        [&host(1), &host(2)]
+    );
+    let request = SetRollout {
+        max_out: Some(3),
+        max_down: Some(2),
+        max_out_per_rack: Some(2),
+        soak_seconds: Some(0.0),
+    };
+    world.step(|draft| draft.set_limits(&request)).unwrap();
+    world.settle();
+    assert_eq!(
+        [Stage::OUT, Stage::PLACED].map(|it| world.stored().count(it)),
+        [3, 2]
+    );
 }

@@ -1,5 +1,7 @@
 //! The `rollout` commands.
 
+mod checker;
+mod hands;
 mod start;
 mod supervisor;
 mod worker;
@@ -8,10 +10,17 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
-use tidewater_api::{Client, FinishHost, Rollout, RolloutHostState, RolloutState, TakeHost};
+use tidewater_api::{
+    Client, ClientError, FinishHost, Rollout, RolloutHostState, RolloutState, Safeguards,
+    StartRollout, TakeHost,
+};
 use tidewater_ownership::HostName;
+use tokio::process::Command;
+use tokio::task::JoinSet;
 
-use self::start::Start;
+use self::checker::keep_checking;
+use self::hands::Hands;
+use self::start::{Limits, Start};
 use self::supervisor::Supervise;
 use self::worker::Worker;
 use super::values::{Patience, Waiting};
@@ -38,13 +47,20 @@ pub(crate) enum RolloutCommand {
     Resume(Id),
     /// End a rollout, abort its moves, and put its hosts back in use unless their patches may have begun. VMs stay where they are
     Cancel(Id),
-    /// Patch a rollout's hosts as `rollout start --exec` does. Several workers may run at once
+    /// Change the limits of a rollout. Hosts that are already out or down carry on
+    Set {
+        #[command(flatten)]
+        rollout: Id,
+        #[command(flatten)]
+        limits: Limits,
+    },
+    /// Take up the commands of a `rollout start` that has ended. Several workers may run at once
+    #[command(mut_group("hands", |it| it.required(true)))]
     Work {
         #[command(flatten)]
         rollout: Id,
-        /// Run this for each host that is ready, with TIDEWATER_HOST set. Exit 0 means that it was patched
-        #[arg(long, value_name = "CMD", value_parser = shell_command)]
-        exec: String,
+        #[command(flatten)]
+        hands: Hands,
         // It is implied, and is accepted because `rollout start` has it.
         #[arg(long = "wait", hide = true)]
         _wait: bool,
@@ -88,38 +104,35 @@ pub(crate) struct Turn {
 impl RolloutCommand {
     pub(crate) async fn run(self, access: &Access, output: &Output) -> Result<()> {
         let client = &access.client()?;
-        let worker = |command| Worker::new(access.arguments(), command);
         let rollout = match self {
             Self::Start(start) => {
-                let rollout = client.start_rollout(&start.request()).await?;
+                let rollout = begin(client, start.request()).await?;
                 if rollout.dry_run {
                     return show_plan(&rollout, output);
-                } else if start.waiting.wait || start.exec.is_some() {
-                    return follow(
-                        client,
-                        rollout,
-                        start.exec.map(worker),
-                        start.waiting.patience,
-                        output,
-                    )
-                    .await;
+                } else if start.waiting.wait || !start.hands.is_empty() {
+                    return follow(access, rollout, start.hands, start.waiting.patience, output)
+                        .await;
                 }
                 rollout
             }
             Self::Show { rollout, waiting } => match client.rollout(&rollout.id).await? {
                 rollout if waiting.wait => {
-                    return follow(client, rollout, None, waiting.patience, output).await;
+                    return follow(access, rollout, Hands::default(), waiting.patience, output)
+                        .await;
                 }
                 rollout => rollout,
             },
             Self::Work {
                 rollout,
-                exec,
+                hands,
                 patience,
                 ..
             } => {
                 let rollout = client.rollout(&rollout.id).await?;
-                return follow(client, rollout, Some(worker(exec)), patience, output).await;
+                return follow(access, rollout, hands, patience, output).await;
+            }
+            Self::Set { rollout, limits } => {
+                client.set_rollout(&rollout.id, &limits.request()).await?
             }
             Self::List => return output.show(&client.rollouts().await?),
             Self::Supervise(command) => return command.run(client).await,
@@ -146,6 +159,32 @@ impl RolloutCommand {
         };
         output.show(&rollout)
     }
+}
+
+/// Starts a rollout. A controller of the previous release knows no safeguards, and so never soaks, as `--soak 0` asks.
+async fn begin(client: &Client, mut request: StartRollout) -> Result<Rollout, ClientError> {
+    let no_soak = Safeguards {
+        soak_seconds: Some(0.0),
+        ..Safeguards::default()
+    };
+    match client.start_rollout(&request).await {
+        Err(error @ ClientError::Refused { .. })
+            if request.safeguards == no_soak
+                && error.to_string().contains("unknown field `safeguards`") =>
+        {
+            request.safeguards = Safeguards::default();
+            client.start_rollout(&request).await
+        }
+        answer => answer,
+    }
+}
+
+/// The shell that runs an operator's `command` for one host of the rollout `id`.
+fn shell_for(command: &str, id: &str, host: &HostName) -> Command {
+    let mut shell = Command::new("sh");
+    shell.arg("-c").arg(command);
+    shell.envs([("TIDEWATER_HOST", host.as_str()), ("TIDEWATER_ROLLOUT", id)]);
+    shell
 }
 
 /// The rollout with all of its hosts, or as it is in `brief` if no controller answers any more.
@@ -175,14 +214,19 @@ fn show_plan(plan: &Rollout, output: &Output) -> Result<()> {
     }
 }
 
-/// Waits until the rollout has ended or halted, while `worker` patches its hosts. Fails unless it has completed.
+/// Waits until the rollout has ended or halted, while `hands` work for it. Fails unless it has completed.
 async fn follow(
-    client: &Client,
+    access: &Access,
     mut rollout: Rollout,
-    mut worker: Option<Worker>,
+    hands: Hands,
     patience: Patience,
     output: &Output,
 ) -> Result<()> {
+    let (client, mut helpers) = (&access.client()?, JoinSet::new());
+    let mut worker = (hands.exec).map(|command| Worker::new(access.arguments(), command));
+    if let Some(command) = hands.check {
+        helpers.spawn(keep_checking(client.clone(), rollout.id.clone(), command));
+    }
     let tend = |rollout: &Rollout| worker.iter_mut().for_each(|worker| worker.tend(rollout));
     let waited = wait::until_ended(client, &mut rollout, patience.silence_timeout, tend).await;
     let (id, state, reason) = (rollout.id.clone(), rollout.state, rollout.reason.clone());

@@ -1,16 +1,16 @@
-//! The flags of `rollout start`.
+//! The flags of `rollout start` and of `rollout set`.
 
 use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, Args};
 use jiff::tz::TimeZone;
-use tidewater_api::units::parse_duration;
+use tidewater_api::units::{parse_duration, parse_time};
 use tidewater_api::window::{BadWindow, Window};
-use tidewater_api::{RolloutOptions, StartRollout};
+use tidewater_api::{RolloutOptions, Safeguards, SetRollout, StartRollout, WaveSize};
 use tidewater_ownership::HostName;
 
-use super::shell_command;
+use super::hands::Hands;
 use crate::commands::values::Waiting;
 
 #[derive(Debug, Args)]
@@ -41,14 +41,25 @@ pub(crate) struct Start {
     #[arg(long = "label", value_name = "KEY=VALUE", group = "what")]
     labels: Vec<tidewater_api::Label>,
     /// How many hosts may be out at once, from the first byte that leaves one until it is back
-    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    #[arg(long, value_name = "N", value_parser = count())]
     max_out: usize,
     /// How many of those may be ready or down at once [default: --max-out]
-    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    #[arg(long, value_name = "N", value_parser = count())]
     max_down: Option<usize>,
-    /// How many hosts must be back before any other goes down
-    #[arg(long, value_name = "N", default_value_t = RolloutOptions::default().canary)]
-    canary: usize,
+    /// How many hosts of one rack may be out at once
+    #[arg(long, value_name = "N", value_parser = count())]
+    max_out_per_rack: Option<usize>,
+    /// How many hosts must be back, and have soaked, before any other goes down [default: 1, or the first of --waves]
+    #[arg(long, value_name = "N")]
+    canary: Option<usize>,
+    /// The sizes of the first waves, such as 1,1%,10%. Each must be back and soak before the next goes down
+    ///
+    /// The first wave is the canaries, unless --canary puts others before it. The hosts that are left come last, and do not soak.
+    #[arg(long, value_name = "N,N%,...", value_delimiter = ',')]
+    waves: Vec<WaveSize>,
+    /// How long each wave must stay well, and take no VMs. 0 turns that off [default: the controller's, which is 10m]
+    #[arg(long, value_name = "TIME", env = "TIDEWATER_SOAK", value_parser = parse_time)]
+    soak: Option<Duration>,
     /// How many hosts may fail without halting the rollout. A canary's failure always halts it
     #[arg(long, value_name = "N", default_value_t = 0)]
     max_failures: usize,
@@ -91,12 +102,8 @@ pub(crate) struct Start {
     /// How long the estimate expects a host to be down, until one is back [default: as in the last rollout]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     patch_time: Option<Duration>,
-    /// Run this for each host that is ready. Exit 0 means that the host was patched
-    ///
-    /// It is run by `sh -c`, for several hosts at a time, with TIDEWATER_HOST and TIDEWATER_ROLLOUT set. It is never
-    /// interrupted, even if this command is. Implies --wait.
-    #[arg(long, value_name = "CMD", value_parser = shell_command)]
-    pub(super) exec: Option<String>,
+    #[command(flatten)]
+    pub(super) hands: Hands,
     // Off by default. It shows what would be blocked before anything moves. There is no gain to measure. It is off
     // because the command then patches nothing. Turn it on when planning maintenance. See journal/rollout.md.
     /// Show the order of the hosts and how long it should take, and change nothing. Exits 1 if it could not end
@@ -119,10 +126,16 @@ impl Start {
                 .map(|it| format!("{}={}", it.key, it.value))
                 .collect(),
             dry_run: self.dry_run,
+            safeguards: Safeguards {
+                waves: self.waves.clone(),
+                soak_seconds: self.soak.map(|time| time.as_secs_f64()),
+                max_out_per_rack: self.max_out_per_rack,
+                check: self.hands.check.is_some(),
+            },
             options: RolloutOptions {
                 max_out: self.max_out,
                 max_down: self.max_down,
-                canary: self.canary,
+                canary: self.canary.unwrap_or(self.waves.is_empty().into()),
                 max_failures: self.max_failures,
                 host_timeout_seconds: self
                     .host_timeout
@@ -132,11 +145,44 @@ impl Start {
                 returns: self.returns,
                 expect_reboot: self.expect_reboot,
                 allow_controller_outage: self.allow_controller_outage,
-                exec: self.exec.is_some(),
+                exec: self.hands.exec.is_some(),
                 patch_seconds: self.patch_time.map(|time| time.as_secs_f64()),
             },
         }
     }
+}
+
+#[derive(Debug, Args)]
+#[group(required = true, multiple = true)]
+pub(crate) struct Limits {
+    /// How many hosts may be out at once
+    #[arg(long, value_name = "N", value_parser = count())]
+    max_out: Option<usize>,
+    /// How many of those may be ready or down at once
+    #[arg(long, value_name = "N", value_parser = count())]
+    max_down: Option<usize>,
+    /// How many hosts of one rack may be out at once
+    #[arg(long, value_name = "N", value_parser = count())]
+    max_out_per_rack: Option<usize>,
+    // TIDEWATER_SOAK is not read here, or a change of another limit would change this one too.
+    /// How long each wave must stay well, the one that is soaking included
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    soak: Option<Duration>,
+}
+
+impl Limits {
+    pub(super) fn request(&self) -> SetRollout {
+        SetRollout {
+            max_out: self.max_out,
+            max_down: self.max_down,
+            max_out_per_rack: self.max_out_per_rack,
+            soak_seconds: self.soak.map(|time| time.as_secs_f64()),
+        }
+    }
+}
+
+fn count() -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..)
 }
 
 fn window(text: &str) -> Result<Window, BadWindow> {

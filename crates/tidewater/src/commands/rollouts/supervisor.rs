@@ -14,11 +14,10 @@ use tidewater_api::agent::this_boot;
 use tidewater_api::{
     Client, ClientError, FinishHost, ProblemKind, Rollout, RolloutHostState, RolloutState, TakeHost,
 };
-use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
-use super::{RETRY_DELAY, Turn};
-use crate::patcher::failure_of;
+use super::{RETRY_DELAY, Turn, shell_for};
+use crate::script::failure_of;
 
 #[derive(Debug, Args)]
 pub(crate) struct Supervise {
@@ -42,16 +41,14 @@ impl Supervise {
         let Some(rollout) = take(client, &self.turn, &request).await? else {
             return Ok(());
         };
-        let mut shell = Command::new("sh");
-        shell.arg("-c").arg(&self.exec);
-        shell.envs([("TIDEWATER_HOST", host.as_str()), ("TIDEWATER_ROLLOUT", id)]);
+        let mut shell = shell_for(&self.exec, id, host);
         let failure = match self.from {
             // What that command began may have been done, or still run on the host. Taking the host first has shown
             // that no outcome was reported.
             Some(_) => {
                 Some("its command was killed, and may or may not have patched it".to_owned())
             }
-            None => failure_of(&mut shell, "its command").await,
+            None => failure_of(&mut shell, "its command", std::io::stderr()).await,
         };
         let (worker, ended_at) = (Some(worker), Instant::now());
         let outcome = FinishHost { failure, worker };

@@ -4,6 +4,7 @@ mod control_plane;
 mod destinations;
 mod guests;
 mod other_orders;
+mod waves;
 mod workers;
 
 use std::fs;
