@@ -34,4 +34,4 @@ A disk whose creation has failed counts as deleted. The tombstone cannot tell it
 - So is [a disk that version 11 has made](limits.md#a-name-that-was-used-again-before-the-upgrade).
 - An empty registry knows that it stands in for a lost one by the disks that it takes in, or by a host that has another registry's standing. It then stores a tombstone without a name.
   With neither, [it takes every name for new](limits.md#a-cluster-that-has-lost-everything).
-- A controller's clock that is ahead [locks guests out](bugs/fast-clock-locks-new-guests-out.md) only of disks whose order does not say when it was sent.
+- A controller's clock that is ahead has new disks refuse ordinary certificates until that time has come. [One that names the disk's id](bugs/fast-clock-locks-new-guests-out.md) works at once.

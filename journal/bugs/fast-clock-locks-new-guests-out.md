@@ -5,16 +5,15 @@ even the new one that the refusal asked for. Torture was first taught to issue t
 
 **Cause.** [The time at which a name was freed](../reused-names.md) came from a controller's clock alone.
 
-**Fix.** A change carries the time at which its caller sent it, and no name counts as freed later than the order that takes it. That caller usually is the issuer's machine, so the two times are of one clock.
-If it is the caller that is behind, the certificates that have opened a deleted or forgotten disk still raise the time. A caller that is over an hour behind is ignored, since agents report no older certificates.
+**Fix.** `tls issue --disk-id` writes the disk's id into a guest's certificate, which then opens that disk alone, whatever its date. The refusal advises that. No comparison of dates can do it,
+because the twin of a new certificate under a fast controller is a former tenant's under a right one.
 
-| also considered | why not |
+| also tried or considered | why not |
 | --- | --- |
-| Use the controller's present time. | A clock that has gone back would admit a former tenant, and one that is still ahead would lock guests out. |
-| Use the median of the hosts' clocks. | It is unknown just after a cold start, and a fleet's clocks share their source. |
+| An order carries its caller's time, and no name counts as freed after that. | It was built, and broken within five minutes. One slow clock on the ordering machine let a former tenant's unused certificate read the new disk. |
+| Lower the time only if a host's clock agrees with the caller's. | Two slow clocks would leak, and a fleet's clocks share their source. |
 | Count a cold start only if a host shows that the registry went back. | A silent host leaves that unknown, and the disk's id cannot wait for it. |
 
-**Test.** The cases `ahead`, `still` and `behind` of `old_certificate_opens_a_namesake.py`. Torture now renews a certificate by the true time, and once.
+**Test.** The cases `ahead` and `still` of `old_certificate_opens_a_namesake.py`. Its cases `behind` guard against the first option. Torture follows the refusal's advice once, with no false clock.
 
-**Cost.** A certificate that has never been used opens the next disk of its name if it is dated after that disk's order, where before it had to be dated after the deletion.
-Both take a wrong clock on an operator's machine. A program that calls the API without the header is treated as before.
+**Cost.** An ordinary certificate is still refused for up to an hour after such a clock, until an operator gives the id.

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::agent::RegistryMark;
 use crate::wire::{
     self, ClientError, FIRST_MARK_HEADER, NO_RETRY_HEADER, Problem, ProblemKind, REQUEST_ID_HEADER,
-    RETRY_HEADER, SENT_AT_HEADER,
+    RETRY_HEADER,
 };
 
 /// How long one controller is asked alone before the next is asked too. This and the other
@@ -175,8 +175,7 @@ impl Controllers {
         let build = |url: &str, is_retry: bool| {
             let mut request = fill(self.http().request(method.clone(), format!("{url}{path}")));
             if let Some(id) = id {
-                request = (request.header(REQUEST_ID_HEADER, id.to_string()))
-                    .header(SENT_AT_HEADER, jiff::Timestamp::now().to_string());
+                request = request.header(REQUEST_ID_HEADER, id.to_string());
             }
             if is_retry {
                 request.header(RETRY_HEADER, "1")

@@ -20,9 +20,6 @@ pub const RETRY_HEADER: &str = "tidewater-retry";
 /// The results of requests are stored in the registry, and are lost if it is replaced. With this
 /// header a controller can tell whether the result of an earlier try may have been lost.
 pub const FIRST_MARK_HEADER: &str = "tidewater-first-mark";
-/// Carries the time on the caller's clock at which it sent a change, as in RFC 3339. A new disk admits the certificates
-/// that are issued from then on, even if a controller's clock is or was ahead.
-pub const SENT_AT_HEADER: &str = "tidewater-sent-at";
 /// Marks a response which says that the outcome is unknown, and that no retry can tell it either.
 pub const NO_RETRY_HEADER: &str = "tidewater-no-retry";
 

@@ -151,8 +151,6 @@ pub(crate) struct Caller {
     pub is_idempotent: bool,
     /// Where the registry stood before the first attempt, if the client says so.
     pub first_mark: Option<RegistryMark>,
-    /// When this attempt was sent, by the client's clock, if the client says so.
-    pub sent_at: Option<Timestamp>,
     /// Where the registry stood when this attempt first made a change, or found an earlier result.
     pub decided_at: Arc<OnceLock<RegistryMark>>,
     /// Set once this attempt has stored a result under the request's id, or has found one.
@@ -379,7 +377,6 @@ impl Controller {
                 let state = self.state.read();
                 let cluster = Cluster {
                     requested_at,
-                    sent_at: caller.sent_at,
                     ..state.current()
                 };
                 let mark = cluster.catalog.mark();

@@ -15,6 +15,11 @@ use x509_parser::prelude::{ASN1Time, AttributeTypeAndValue, X509Certificate};
 /// the sake of slow clocks, and counts only whole seconds.
 pub(crate) const ISSUED_AT_OID: [u64; 4] = [2, 5, 4, 13];
 
+/// The subject's `serialNumber` attribute, in which a guest's certificate may have its disk's id.
+pub(crate) const DISK_ID_OID: [u64; 4] = [2, 5, 4, 5];
+/// Comes before that id, because another authority may use the attribute for something else.
+pub(crate) const DISK_ID_PREFIX: &str = "disk ";
+
 /// The kind of holder that a certificate was issued to, which determines what it may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -59,6 +64,8 @@ pub struct Identity {
     pub issued_at: Timestamp,
     /// The certificate's serial number.
     pub serial: Serial,
+    /// The id of the only disk that a guest may open, if its certificate names one.
+    pub disk_id: Option<String>,
 }
 
 /// A certificate's serial number, as lowercase hexadecimal digits with no leading zeroes.
@@ -172,19 +179,20 @@ impl Identity {
     pub fn from_certificate(der: &[u8]) -> Option<Self> {
         let certificate = parse(der)?;
         let subject = certificate.subject();
-        let noted = subject.iter_attributes().filter(|attribute| {
-            attribute
-                .attr_type()
-                .iter()
-                .is_some_and(|arcs| arcs.eq(ISSUED_AT_OID))
-        });
+        let noted = |oid: [u64; 4]| {
+            only(subject.iter_attributes().filter(|attribute| {
+                (attribute.attr_type().iter()).is_some_and(|arcs| arcs.eq(oid))
+            }))
+        };
         Some(Self {
             role: only(subject.iter_organizational_unit())?.parse().ok()?,
             name: only(subject.iter_common_name())?.to_owned(),
-            issued_at: only(noted)
+            issued_at: noted(ISSUED_AT_OID)
                 .and_then(|text| text.parse().ok())
                 .or_else(|| timestamp(certificate.validity().not_before))?,
             serial: certificate.raw_serial_as_string().parse().ok()?,
+            disk_id: (noted(DISK_ID_OID).and_then(|it| it.strip_prefix(DISK_ID_PREFIX)))
+                .map(str::to_owned),
         })
     }
 

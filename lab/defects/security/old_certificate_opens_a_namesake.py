@@ -6,7 +6,8 @@
     lost        The registry is lost with no backup once the second disk exists.
     emptied     It is lost between the two, when there is no disk. With `new`, the hosts are reinstalled too.
     upgraded    The previous release deletes the first disk. With `early`, it makes the second one too.
-    ahead       The controller's clock is 20 minutes ahead until the first disk is gone, or with `still` throughout.
+    ahead       The controller's clock is 20 minutes ahead until the first disk is gone, or with `still` throughout. The
+                certificates then name their disks' ids, as a refusal advises.
     behind      The second disk is ordered from a machine whose clock is 20 minutes behind.
     returned    The first disk is forgotten instead, and later gets its name back. Then the second tenant must be refused."""
 import contextlib
@@ -39,6 +40,10 @@ def restart_controller(word):
     stop(controllers['one'])
     with clock(word, '+20m'): controller()
     assert until(lambda: len(up()) == 2)
+def certificate(name):
+    tls = issue('guest', 'db')
+    if 'ahead' in sys.argv: sp.run([BIN, 'tls', 'issue', CA, '--role', 'guest', '--name', 'db', '--disk-id', tw('disk show db')['id'], '--out', tls], check=False)
+    return kept(tls, name)
 def upgrade():
     rig.BIN = tlsrig.BIN = BIN; stop(controllers['one']); controller()
     for name in ('ash', 'birch'): stop(agents[name]); agent(name)
@@ -47,7 +52,7 @@ def upgrade():
 if 'upgraded' in sys.argv: rig.BIN = tlsrig.BIN = os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY'])
 start()
 if 'ahead' in sys.argv: restart_controller('ahead')
-tw(f'registry backup {ROOT}/early.json'); tw('disk create db --size 16M --host ash'); first = kept(issue('guest', 'db'), 'first')
+tw(f'registry backup {ROOT}/early.json'); tw('disk create db --size 16M --host ash'); first = certificate('first')
 if 'postdated' in sys.argv: postdate(first, 'guest', 'db')
 if 'unseen' not in sys.argv: write('birch', first, b'first')
 if 'restarted' in sys.argv:
@@ -65,7 +70,7 @@ if 'emptied' in sys.argv:
 if 'upgraded' in sys.argv and 'early' not in sys.argv: upgrade()
 if 'ahead' in sys.argv: assert until(lambda: not items(tw('disk list'))); restart_controller('still')
 with clock('behind', '-20m'): tw('disk create db --size 16M --host birch')
-second = kept(issue('guest', 'db'), 'second'); write('birch', second, b'second')
+second = certificate('second'); write('birch', second, b'second')
 if 'early' in sys.argv: upgrade()
 if 'lost' in sys.argv: replace_registry(); assert is_served('db')
 

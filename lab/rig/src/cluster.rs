@@ -114,7 +114,8 @@ impl Cluster {
     /// See [`Authority::renew_guest`].
     pub fn renew_guest(&self, disk: &str) -> Result<PathBuf> {
         let authority = self.authority.as_ref().context("the cluster is insecure")?;
-        authority.renew_guest(disk)
+        let shown: serde_json::Value = self.cli().json(&["disk", "show", disk])?;
+        authority.renew_guest(disk, shown["id"].as_str().context("the disk has no id")?)
     }
 
     /// Returns `uri` as libnbd needs it in this cluster. Under TLS, that is an `nbds://` URI with a

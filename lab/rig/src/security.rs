@@ -54,15 +54,21 @@ impl Authority {
         let renewed = directory.join(format!("renewed-{role}-{name}"));
         match renewed.exists() {
             true => Ok(renewed),
-            false => self.issue_into(directory.join(format!("{role}-{name}")), role, name, at),
+            false => self.issue_into(
+                directory.join(format!("{role}-{name}")),
+                role,
+                name,
+                at,
+                None,
+            ),
         }
     }
 
-    /// Issues a guest's certificate once more. [`Self::issue`] returns that one from then on.
-    pub fn renew_guest(&self, disk: &str) -> Result<PathBuf> {
+    /// Issues a guest's certificate once more, for the disk with this `id`. [`Self::issue`] returns that one from then on.
+    pub fn renew_guest(&self, disk: &str, id: &str) -> Result<PathBuf> {
         let directory = self.directory.lock();
         let out = directory.join(format!("renewed-guest-{disk}"));
-        self.issue_into(out, "guest", disk, None)
+        self.issue_into(out, "guest", disk, None, Some(id))
     }
 
     fn issue_into(
@@ -71,6 +77,7 @@ impl Authority {
         role: &str,
         name: &str,
         at: Option<Ipv4Addr>,
+        disk_id: Option<&str>,
     ) -> Result<PathBuf> {
         if !out.exists() {
             let mut issue = Command::new(&self.binary);
@@ -78,6 +85,7 @@ impl Authority {
             issue
                 .args(["--role", role, "--name", name, "--out"])
                 .arg(&out);
+            issue.args(disk_id.iter().flat_map(|id| ["--disk-id", id]));
             // etcd requires this name, which the previous release does not add by itself.
             if role == "controller" && at.is_some() {
                 issue.args(["--address", "controllers.tidewater.internal"]);

@@ -40,7 +40,7 @@ pub(crate) struct Harness<'a> {
     /// Each host's NBD address.
     pub(crate) hosts: BTreeMap<String, SocketAddr>,
     pub(crate) issuer: Issuer<'a>,
-    /// Issues those again, by the true time. There is one only where clocks jump.
+    /// Issues those again, for their disks' ids. There is one only where clocks jump.
     pub(crate) renewer: Option<Issuer<'a>>,
     pub(crate) history: Mutex<History>,
     pub(crate) phase: Mutex<Phase>,

@@ -19,21 +19,30 @@ pub(crate) fn check_name(client: Option<&Identity>, name: &DiskName) -> Result<(
         .ok_or_else(|| format!("only a guest certificate named {name} opens that disk"))
 }
 
-/// Refuses a `client` that may not open the disk of `record`. A guest's certificate must be newer than every earlier
-/// disk of that name.
+/// Refuses a `client` that may not open the disk of `record`. A guest's certificate must name its id, or else be
+/// newer than every earlier disk of that name.
 pub(crate) fn check_disk(client: Option<&Identity>, record: &DiskRecord) -> Result<(), String> {
     let name = &record.name;
     check_name(client, name)?;
+    let Some(guest) = client.filter(|it| it.role == Role::Guest) else {
+        return Ok(());
+    };
     let freed_at = name_freed_at(record.id)
         .and_then(|millis| Timestamp::from_millisecond(millis.cast_signed()).ok());
-    match client.filter(|it| it.role == Role::Guest).zip(freed_at) {
-        Some((guest, freed_at)) if guest.issued_at < freed_at => Err(format!(
-            "this certificate was issued at {}, and another disk may have been called {name} until {freed_at}. \
-             Issue a new one with `tidewater tls issue`",
+    let why = match (&guest.disk_id, freed_at) {
+        (Some(id), _) if id.parse() != Ok(record.id) => {
+            format!("is for another disk that was called {name}")
+        }
+        (None, Some(freed_at)) if guest.issued_at < freed_at => format!(
+            "was issued at {}, and another disk may have been called {name} until {freed_at}",
             guest.issued_at
-        )),
-        _ => Ok(()),
-    }
+        ),
+        _ => return Ok(()),
+    };
+    // The id is not told to a client that may be a former tenant, who could pass it off as its own disk's.
+    Err(format!(
+        "this certificate {why}. Issue a new one with `tidewater tls issue --disk-id ID`, and the id that `tidewater disk show {name} --json` prints"
+    ))
 }
 
 /// Like [`check_disk`], for a client that is about to open the disk. Its certificate is reported.

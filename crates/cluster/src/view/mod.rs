@@ -89,7 +89,6 @@ impl State {
             fleet: &self.fleet,
             questions: &self.questions,
             requested_at: None,
-            sent_at: None,
             now,
             leading: self.leading,
             uses_tls: self.uses_tls,
@@ -118,8 +117,6 @@ pub struct Cluster<'a> {
     pub questions: &'a SoundnessQuestions,
     /// When the request arrived that is being decided, if one is.
     pub requested_at: Option<MonotonicTimestamp>,
-    /// When that request was sent, by its caller's clock, if the caller has said so.
-    pub sent_at: Option<jiff::Timestamp>,
     /// The instant of this view, on the fleet's monotonic clock.
     pub now: Seconds,
     /// Whether this controller is the leader, and so receives the hosts' reports.

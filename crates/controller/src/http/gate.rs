@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tidewater_api::wire::{
     AGENT_HEADER, DASHBOARD_HEADER, FIRST_MARK_HEADER, NO_RETRY_HEADER, REQUEST_ID_HEADER,
-    RETRY_HEADER, SENT_AT_HEADER, VERSION_HEADER, base_url, is_dashboard_change,
+    RETRY_HEADER, VERSION_HEADER, base_url, is_dashboard_change,
 };
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_policy::events::Order;
@@ -320,6 +320,7 @@ pub(super) fn parse_certificate(text: &str, role: Role, name: &str) -> Option<Id
         name: name.to_owned(),
         issued_at: issued_at.parse().ok()?,
         serial: serial.parse().ok()?,
+        disk_id: None,
     })
 }
 
@@ -394,10 +395,6 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         .map(serde_json::from_str)
         .transpose()
         .map_err(|error| ApiError::invalid(format!("cannot read {FIRST_MARK_HEADER}: {error}")))?;
-    let sent_at = header(&parts.headers, SENT_AT_HEADER)
-        .map(str::parse)
-        .transpose()
-        .map_err(|error| ApiError::invalid(format!("cannot read {SENT_AT_HEADER}: {error}")))?;
     let forwarded_from = header(&parts.headers, ADDRESS_HEADER).and_then(|it| it.parse().ok());
     let address = forwarded_from.or_else(|| parts.extensions.get::<Peer>()?.1);
     Ok(Caller {
@@ -407,7 +404,6 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         is_retry: parts.headers.contains_key(RETRY_HEADER),
         is_idempotent: access::is_idempotent(method, path),
         first_mark,
-        sent_at,
         decided_at: Default::default(),
         has_result: Default::default(),
         has_lost_result: Default::default(),
@@ -448,7 +444,6 @@ async fn forward(
         CONTENT_TYPE.as_str(),
         AGENT_HEADER,
         FIRST_MARK_HEADER,
-        SENT_AT_HEADER,
         VERSION_HEADER,
     ] {
         if let Some(value) = parts.headers.get(name) {

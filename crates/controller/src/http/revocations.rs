@@ -68,6 +68,7 @@ async fn admit(
         name: request.name,
         issued_at: request.issued_at,
         serial: request.serial,
+        disk_id: None,
     };
     let (role, name) = filed_under(new.role, &new.name);
     let id = revocation_id(role, &name);

@@ -30,26 +30,7 @@ pub(super) fn freed_at(cluster: &Cluster, name: &DiskName) -> Timestamp {
         .map(|(_, at)| at)
         .chain(forgotten);
     let plausible = times.map(|at| if at > now + SKEW_MAX { now } else { at });
-    let stored = plausible.fold(now - Tombstone::KEPT_FOR, Timestamp::max);
-    // No name is freed after the order that takes it, so a later time is from a clock that was ahead. If it is the
-    // caller's clock that is behind, the certificates that have opened the former disks still count.
-    match (cluster.sent_at).filter(|sent_at| (now - SKEW_MAX..stored).contains(sent_at)) {
-        Some(sent_at) => issue_times_of_former_guests(cluster)
-            .filter(|issued_at| *issued_at <= stored)
-            .fold(sent_at, Timestamp::max),
-        None => stored,
-    }
-}
-
-/// When the certificates were issued that have lately opened a disk which is deleted or forgotten.
-fn issue_times_of_former_guests<'a>(cluster: &'a Cluster) -> impl Iterator<Item = Timestamp> + 'a {
-    let catalog = cluster.catalog;
-    let is_gone =
-        |id: &DiskId| !catalog.disks.contains_key(id) || catalog.index.deleted.contains(id);
-    (cluster.fleet.hosts.values())
-        .flat_map(|status| &status.recent_certificates)
-        .filter(move |it| is_gone(&it.disk))
-        .map(|it| it.issued_at)
+    plausible.fold(now - Tombstone::KEPT_FOR, Timestamp::max)
 }
 
 /// Whether there are signs of disks from before this `generation`.

@@ -8,10 +8,12 @@ use clap::Subcommand;
 use serde_json::json;
 use tidewater_api::Admit;
 use tidewater_api::units::parse_duration;
+use tidewater_ownership::DiskId;
 use tidewater_transport::{Role, authority};
 
 use super::revocation::RevokeArguments;
 use crate::access::Access;
+use crate::exit::BadUsage;
 use crate::output::Output;
 use crate::present::ListedCertificate;
 
@@ -39,6 +41,9 @@ pub(crate) enum TlsCommand {
         /// Where QEMU, browsers and the like reach this host or controller. May be repeated
         #[arg(long = "address", value_name = "IP_OR_DNS")]
         addresses: Vec<String>,
+        /// For a guest, its disk's id. The certificate then opens only that disk, whatever any clock says
+        #[arg(long, value_name = "ID", conflicts_with = "addresses")]
+        disk_id: Option<DiskId>,
         /// How long the certificate is valid, such as 90d [default: a year]
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
         valid_for: Option<Duration>,
@@ -88,11 +93,20 @@ impl TlsCommand {
                 role,
                 name,
                 addresses,
+                disk_id,
                 valid_for,
                 out,
             } => {
                 let validity = valid_for.unwrap_or(authority::DEFAULT_VALIDITY);
-                authority::issue(&authority, role, &name, &addresses, validity, &out)?;
+                match disk_id.map(|it| it.to_string()) {
+                    None => authority::issue(&authority, role, &name, &addresses, validity, &out)?,
+                    Some(id) if role == Role::Guest => {
+                        authority::issue_for_disk(&authority, &name, &id, validity, &out)?
+                    }
+                    Some(_) => {
+                        return Err(BadUsage("--disk-id is only for --role guest".into()).into());
+                    }
+                }
                 let text = format!("Issued to {role} {name}, in {}.", out.display());
                 output.answer(
                     &json!({ "role": role, "name": name, "directory": out }),

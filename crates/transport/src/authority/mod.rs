@@ -29,7 +29,7 @@ use tempfile::NamedTempFile;
 pub use self::numbering::begin_series;
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_certificates};
 use crate::error::Error;
-use crate::identity::{ISSUED_AT_OID, Identity, Role, expiry};
+use crate::identity::{DISK_ID_OID, DISK_ID_PREFIX, ISSUED_AT_OID, Identity, Role, expiry};
 
 /// The name of the file that holds the authority's private key.
 pub const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
@@ -97,7 +97,38 @@ pub fn issue(
         [] => renewed_addresses(role, name, out).unwrap_or_default(),
         given => given.to_vec(),
     };
-    let request = request(role, name, &addresses, validity)?;
+    issue_as(
+        authority,
+        role,
+        name,
+        request(role, name, &addresses, validity)?,
+        out,
+    )
+}
+
+/// Like [`issue`], for a guest that may open only the disk with the id `disk_id`. No clock has a say in that.
+pub fn issue_for_disk(
+    authority: &Path,
+    name: &str,
+    disk_id: &str,
+    validity: Duration,
+    out: &Path,
+) -> Result<(), Error> {
+    let mut request = request(Role::Guest, name, &[], validity)?;
+    (request.distinguished_name).push(
+        DnType::from_oid(&DISK_ID_OID),
+        format!("{DISK_ID_PREFIX}{disk_id}"),
+    );
+    issue_as(authority, Role::Guest, name, request, out)
+}
+
+fn issue_as(
+    authority: &Path,
+    role: Role,
+    name: &str,
+    request: CertificateParams,
+    out: &Path,
+) -> Result<(), Error> {
     let key = generate_key().map_err(|error| unissuable(name, error))?;
     let (trusted, certificate) = sign(authority, role, name, request, &key)?;
     record(authority, &certificate)?;
