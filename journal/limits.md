@@ -62,7 +62,7 @@ Saved memory is accepted only if it names its run, and libvirt lets the hook add
 
 libvirt resumes both guests by itself in this case, and no hook can veto that. Only one of them has the disks.
 The hook is not shown `--suspend`, so it could only refuse every migration by hand, including the safe ones. The manual promises those, so that was not built.
-Nothing tells the service of the guest before it runs, and [a `virsh suspend` that was kept waiting](bugs/review-410-moved-vm-runs-on-both-hosts.md) took effect only afterwards. So the service pauses that guest once it has seen it without its disks.
+Nothing tells the service of the guest before it runs, and [a `virsh suspend` that was kept waiting](bugs/review-410-moved-vm-runs-on-both-hosts.md) took effect only afterwards. So the service pauses that guest once it has seen it without its disks, [with or without a controller](bugs/guest-without-disks-runs-while-no-controller-answers.md).
 
 ## History 9
 

@@ -74,8 +74,7 @@ Five tests failed. Two did not know the alert `second_writer`. The other three w
 
 - Torture's mix `rollbacks` with etcd and TLS recovered one disk after 34 s, where 30 are allowed (seed 3149650613). Other recoveries of that run took up to 24 s. Too little processor time is the likely cause, and is not proved.
   Each torture test now counts as two heavy ones, so at most six run at once, as before the lanes.
-- In `a_guest_that_was_put_on_other_storage_after_its_adoption_does_not_boot_without_that`, the guest booted although its latest writes were on other storage. **That is a wrong answer, and its cause is not known.**
-  The code of the hook and of `adoption/bypass.rs` is that of 7fea7fea. The service started 0.14 s before the domain. One guess is that its first look met the starting domain, and cleared the mark before the hook had read it.
+- In `a_guest_that_was_put_on_other_storage_after_its_adoption_does_not_boot_without_that`, the guest booted although its latest writes were on other storage. That wrong answer came from [a libvirt that did not run the hook](bugs/libvirt-misses-the-hook.md).
 
 ## What can still fail by chance
 

@@ -265,6 +265,9 @@ pub struct Orders {
     pub arriving: BTreeMap<String, Arriving>,
 }
 
+/// Begins the name `trial/DISK/ATTACHMENT`, which a disk's own NBD socket offers. Its reads fare as that guest's would.
+pub const TRIAL_EXPORTS: &str = "trial/";
+
 /// What a migration's destination can expect of a VM's disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Arriving {

@@ -18,7 +18,7 @@ use crate::handovers::{self, Arrival, Unloaded};
 use crate::metadata::REFUSAL;
 use crate::virsh::Outcome;
 use crate::xml::{DomainXml, Nvram, Source};
-use crate::{early_saves, ends, lives, stamps, variables};
+use crate::{arrivals, early_saves, ends, hook_check, lives, stamps, variables};
 
 /// How long the hook waits for a cluster that is not ready. It outlasts an election and the start of an agent.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -56,7 +56,10 @@ pub async fn run_hook<E: ToString>(
     let refused = |why: String| HookError::Refused(vm.clone(), why);
     let connect = || connect().map_err(|why| why.to_string());
     let done = match (config.operation.as_str(), REFUSAL.read(xml)) {
-        ("prepare", Some(message)) => return Err(HookError::OfRestore(message)),
+        ("prepare", Some(message)) => {
+            hook_check::note_call(host, vm);
+            return Err(HookError::OfRestore(message));
+        }
         (_, Some(_)) => Ok(()),
         ("prepare" | "migrate", _) => return attach(config, xml, connect).await,
         // libvirt 11.3 takes a failure of this call for a success, and deletes the saved memory. So the call
@@ -161,6 +164,10 @@ async fn attach(
     }
     // A domain that has never run here has no log.
     let _absent = ends::note_start(&host.run_dir, &ends::log_directory(host), vm);
+    match arrival.as_ref().filter(|it| it.handover.is_none()) {
+        Some(migration) => arrivals::note(host, vm, &migration.stamp).map_err(refused)?,
+        None => arrivals::forget(host, vm),
+    }
     let Some(mut arrival) = arrival else {
         return (handovers::end_trust(host, vm).map(|()| None)).map_err(refused);
     };
@@ -250,6 +257,7 @@ async fn note_release(
 ) -> Outcome<()> {
     let (host, vm, stamp) = (&config.host, &config.domain, stamps::read(xml));
     lives::note_end(host, vm);
+    arrivals::forget(host, vm);
     let given = config.rest.get(1).filter(|reason| *reason != "-");
     let logged = || ends::logged(&ends::log_directory(host), &host.run_dir, vm);
     let reason = || given.cloned().unwrap_or_else(logged);

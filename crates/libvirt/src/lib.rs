@@ -15,6 +15,7 @@
 //!   `variables` does that for their UEFI variables.
 //! - `deferred` starts the domains that could not start by themselves while the cluster was not ready.
 //!   `lives` notices those whose guests have ended with the host.
+//! - `arrivals` pauses a guest that lacks its disks, and `hook_check` makes sure that libvirt runs the hook.
 //! - `service` runs those loops, and talks to the controllers.
 
 mod adoption;
@@ -26,6 +27,7 @@ mod early_saves;
 mod ends;
 mod handovers;
 mod hook;
+mod hook_check;
 mod lives;
 mod marks;
 mod metadata;

@@ -12,6 +12,7 @@ use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{Config, processors};
+use crate::hook_check::HookCheck;
 use crate::survey::Survey;
 use crate::transport::Transport;
 use crate::virsh::Virsh;
@@ -128,6 +129,7 @@ impl Service {
 
     async fn keep_surveying(&self) {
         let mut survey = Survey::default();
+        let mut hook_check = HookCheck::new(&self.config.connect);
         let mut report = Report {
             incarnation: fastrand::u64(..),
             memory_bytes: self.config.memory_bytes(),
@@ -155,7 +157,10 @@ impl Service {
                 )
                 .await
             {
-                Ok(domains) => (report.domains, report.problem) = (domains, None),
+                Ok(domains) => {
+                    report.domains = domains;
+                    report.problem = hook_check.problem(&self.config.host, &self.virsh).await;
+                }
                 Err(error) => {
                     if report.problem.replace(error.clone()).is_none() {
                         tracing::warn!(error, "cannot list libvirt's domains");

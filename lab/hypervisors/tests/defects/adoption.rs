@@ -10,6 +10,33 @@ const PLAIN_EXPORT: &str = "nbd+unix:///follow/web-vda?socket=/var/lib/tidewater
 
 const ADOPT: &str = "vm adopt web --host ash --wait";
 
+#[test]
+fn a_libvirt_that_has_missed_the_hook_is_reloaded_before_a_guest_relies_on_that() -> Result<()> {
+    Site::run(|site| {
+        let ash = site.host("ash");
+        // libvirt ignores the package's request to reload if that comes while it starts.
+        ash.shell(
+            "systemctl stop tidewater-libvirt
+             mv /etc/libvirt/hooks/qemu.d/tidewater /root/hook
+             systemctl restart libvirtd
+             virsh list
+             mv /root/hook /etc/libvirt/hooks/qemu.d/tidewater
+             systemctl disable tidewater-libvirt
+             systemctl start tidewater-libvirt",
+        )?;
+        let web = start_on_qcow2(site, 1)?;
+        operate(site, ADOPT)?;
+        ash.shell(
+            "systemctl stop tidewater-libvirt
+             virsh blockcopy web vda /srv/images/copy.raw --format raw --transient-job --pivot",
+        )?;
+        web.wait_for_more()?;
+        let refusal = ash.shell("virsh destroy web; virsh start web 2>&1 || true")?;
+        ensure!(refusal.contains("web-vda lacks"), "DEFECT: {refusal}");
+        Ok(())
+    })
+}
+
 /// The stored definition has the same image under another target than the running domain. That is
 /// so after the advice "change the bus", which renames sda or hda to vda, until the VM is restarted.
 /// This guest has drivers only for virtio, so here vda is renamed to vdb.

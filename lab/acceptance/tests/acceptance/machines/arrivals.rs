@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, Role, TIMEOUT, wait_for, wait_until};
+use tidewater_rig::{Cluster, Role, TIMEOUT, built_binary, wait_for, wait_until};
 
 use super::{Libvirt, text, with_libvirt};
 use crate::harness::ClusterExt;
@@ -538,6 +538,70 @@ fn a_guest_without_its_disks_is_paused_and_is_resumed_only_if_it_gets_them() -> 
             libvirt.start_service("ash", "--memory 4G")?;
             libvirt.await_only_on("web", host, "running")?;
             libvirt.write("web", host, 2)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guest_without_its_disks_is_paused_although_no_controller_answers() -> Result<()> {
+    for (is_lost, host) in [(true, "ash"), (false, "birch")] {
+        with_libvirt(|cluster, libvirt| {
+            libvirt.boot("web", "ash", &["web"], "ash")?;
+            libvirt.await_stamp("web", "ash")?;
+            let controller = cluster.with_role(Role::Controller).next().context("none")?;
+            // The service on birch never gets orders that name this migration.
+            libvirt.kill_service("birch");
+            if is_lost {
+                libvirt.set("ash", "lose-reply", true)?;
+            }
+            libvirt.set("ash", "stall", true)?;
+            std::thread::scope(|scope| {
+                let migration = scope.spawn(|| libvirt.migrate("web", "ash", "birch"));
+                let new =
+                    (libvirt.await_incoming("web")).and_then(|_| libvirt.connect("web", "birch"));
+                controller.kill();
+                libvirt.set("ash", "stall", false)?;
+                ensure!(migration.join().is_ok_and(|it| it.is_err() == is_lost));
+                new.map(drop)
+            })?;
+            libvirt.spawn_service(&built_binary()?, "birch", "--memory 4G")?;
+            wait_until("the new guest to be paused", TIMEOUT, || {
+                Ok(libvirt.has("web", "birch", "suspended"))
+            })?;
+
+            controller.start()?;
+            libvirt.await_only_on("web", host, "running")
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guest_that_has_got_its_disks_runs_although_no_controller_has_told_its_service() -> Result<()> {
+    for was_paused in [false, true] {
+        with_libvirt(|cluster, libvirt| {
+            libvirt.boot("web", "ash", &["web"], "ash")?;
+            libvirt.await_stamp("web", "ash")?;
+            libvirt.kill_service("ash");
+            libvirt.set("ash", "no-release", true)?;
+            if !was_paused {
+                libvirt.kill_service("birch");
+            }
+            libvirt.migrate("web", "ash", "birch")?;
+            let is_paused = || libvirt.has("web", "birch", "suspended");
+            wait_until("the pause", TIMEOUT, || Ok(is_paused() == was_paused))?;
+            libvirt.kill_service("birch");
+            libvirt.start_service("ash", "--memory 4G")?;
+            let new = libvirt.connect("web", "birch")?;
+            new[0].write(8192, &[2; 512])?;
+            (cluster.with_role(Role::Controller)).for_each(|it| it.kill());
+
+            libvirt.spawn_service(&built_binary()?, "birch", "--memory 4G")?;
+            let note = libvirt.path("birch", "run/without-disks/web");
+            wait_until("the agent's answer", TIMEOUT, || Ok(!note.exists()))?;
+            ensure!(!is_paused());
+            new[0].write(8192, &[3; 512])
         })?;
     }
     Ok(())

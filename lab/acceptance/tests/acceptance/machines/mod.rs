@@ -71,6 +71,18 @@ impl Libvirt<'_> {
     /// Likewise with another executable, which the hook then runs too.
     fn start_service_of(&self, binary: &Path, host: &str, options: &str) -> Result<()> {
         self.kill_service(host);
+        let name = format!("libvirt-{host}");
+        let joinings = || {
+            let log = fs::read_to_string(self.cluster.sandbox().log_path(&name));
+            log.unwrap_or_default().matches("reporting to the").count()
+        };
+        let before = joinings();
+        self.spawn_service(binary, host, options)?;
+        wait_until("the service to report", TIMEOUT, || Ok(joinings() > before))
+    }
+
+    /// Starts the service on `host`, which has none, and does not wait.
+    fn spawn_service(&self, binary: &Path, host: &str, options: &str) -> Result<()> {
         let controllers = self.cluster.with_role(Role::Controller);
         let controllers = Vec::from_iter(controllers.map(|it| it.listen_address().to_string()));
         let security = match self.cluster.issue("libvirt", host) {
@@ -89,11 +101,6 @@ impl Libvirt<'_> {
         let hook = format!("exec {} libvirt-hook {shared} -- \"$@\"", binary.display());
         fs::write(directory.join("hook"), hook)?;
         let name = format!("libvirt-{host}");
-        let joinings = || {
-            let log = fs::read_to_string(self.cluster.sandbox().log_path(&name));
-            log.unwrap_or_default().matches("reporting to the").count()
-        };
-        let before = joinings();
         let mut command = self.cluster.node(host).place().command(binary);
         (command
             .arg("libvirt")
@@ -106,7 +113,7 @@ impl Libvirt<'_> {
         .arg(self.path("{host}", ""));
         let process = self.cluster.sandbox().spawn(&name, &mut command)?;
         self.services.lock().insert(host.to_owned(), process);
-        wait_until("the service to report", TIMEOUT, || Ok(joinings() > before))
+        Ok(())
     }
 
     fn kill_service(&self, host: &str) {
