@@ -45,10 +45,13 @@ A lone disk pays one sync for a whole region instead. That part is a trade and n
 
 ## An older image that is written without truncation
 
-`dd conv=notrunc` changes only the image's bytes and its time, and so does a guest's write. In the harmless twin the guest wrote the old contents back just before a power cut, and had not flushed them. The drive holds the same in both histories, in every block
-that was open. The other blocks fail their checksums, and a sample of the last flushed writes usually has the copy quarantined. The way out is again a sync before each write. [A seal](provenance.md) catches the programs that truncate.
+`dd conv=notrunc` changes only the image's bytes and its time, and so does a guest's write. [A seal](provenance.md) catches the programs that truncate, and after a kill [shared memory has every checksum](bugs/older-image-written-without-truncation.md). What is left is a crash that takes that memory along.
 
-After a mere kill, shared memory could tell the two apart if it held each write's checksum. It holds only the blocks' numbers, so that case is open and not proved.
+Take a block that is open. In one history the guest writes 2, flushes, writes 3 and flushes. The power fails, and `dd` puts 2 back. In the harmless twin the guest writes 2 again after the second flush, that write lands, and the power fails.
+Nothing was made durable for that third write, because the block was open, so every file has the same bytes in both histories. Only the image's time differs, and the twin has the same one if its clock was ahead before the cut.
+The twin's block must be served, or a power cut would cost sound blocks. Nor may the disk wait because of that time, since no promise depends on a clock (P79, P10). So the other is served too. Logging the checksums at each flush would not help, since the twin logs the same. The way out is a sync before each write.
+
+The closed blocks still fail their checksums, and a sample of the last flushed writes usually has the copy quarantined. A kill counts as a power cut here if `/dev/shm` was full, or if the agent cannot tell that its drive has kept its cache.
 
 ## History 1
 

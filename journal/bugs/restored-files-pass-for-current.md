@@ -1,6 +1,6 @@
 # Restored files passed for current
 
-Date: 2027-01-09. Status: fixed, but for [a program that does not truncate](../limits.md#an-older-image-that-is-written-without-truncation). Found by a review of the known issues.
+Date: 2027-01-09. Status: fixed. A program that does not truncate has [its own entry](older-image-written-without-truncation.md). Found by a review of the known issues.
 
 ## How it showed
 

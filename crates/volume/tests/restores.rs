@@ -209,6 +209,28 @@ fn checksums_outlast_new_attributes_and_known_damage_outlasts_a_restore() {
 }
 
 #[test]
+fn an_older_image_that_is_written_over_a_killed_owners_without_truncation_is_not_served() {
+    let site = Site::new(false, ":", End::Killed);
+    let owner = Arc::new(site.open());
+    let sums = Arc::clone(owner.image().checksums().unwrap());
+    sums.start();
+    while sums.has_unproven_blocks() {
+        sums.prove_some().unwrap();
+    }
+    sums.keep_up().unwrap();
+    site.run("cp host/image backup");
+    let data = vec![9; 4096].into();
+    (owner.write_blocking(&WriteOp::Data { offset: 0, data })).unwrap();
+    drop((owner, sums));
+
+    site.run("dd if=backup/image of=host/image conv=notrunc,fsync status=none");
+
+    let owner = site.open();
+    let fails = [0, 1].map(|it| owner.image().read(it * 4096..it * 4096 + 512).is_err());
+    assert_eq!(fails, [true, false]);
+}
+
+#[test]
 fn a_log_that_was_copied_last_vouches_for_no_older_image() {
     let site = Site::new(true, "cp -a host/state backup", End::Killed);
 

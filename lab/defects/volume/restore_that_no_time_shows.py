@@ -3,7 +3,8 @@
 - `seconds`: a plain `tar` copies the image, the guest writes within the same second, the agent stops, and `tar` copies the other files.
 - `unstamped`: the same with exact times, under version 9, whose files had no stamp. With `store`, that backup becomes a sample.
 - `forgotten`: the same with exact times, and the registry is lost too, so only the copy's own files know of the write.
-- `edited`: the agent is killed, and a plain `cp` writes only the older image into the same file. With `notrunc` it is `dd conv=notrunc`, which is a limit.
+- `edited`: the agent is killed, and a plain `cp` writes only the older image into the same file. With `notrunc` it is `dd conv=notrunc`.
+  With `power` too, the agent's shared memory is gone, as after a power cut, which is a limit.
 
 With `standby` the disk has a sync standby. With `control` the image is copied after the write, with its exact time, and must be served."""
 
@@ -74,6 +75,10 @@ else:
 if "edited" in sys.argv:
     time.sleep(0.5)
     buffers.kill_agent()
+    if "power" in sys.argv:
+        folder = Path(image).parent.stat()
+        for piece in Path("/dev/shm").glob(f"tidewater-*-{folder.st_dev:x}-{folder.st_ino:x}-*"):
+            piece.unlink(missing_ok=True)
     if not IS_CONTROL:
         (older,) = glob.glob(f"{BACKUP}/copies/*/image.raw")
         drive.sh(f"dd if={older} of={image} bs=1M conv=notrunc" if "notrunc" in sys.argv else f"cp {older} {image}")

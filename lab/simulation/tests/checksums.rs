@@ -395,6 +395,52 @@ fn kills_cost_only_the_checksums_of_the_blocks_that_were_being_written() {
 }
 
 #[test]
+fn a_write_that_has_ended_keeps_its_checksum_through_kills() {
+    seeds(0..300, || {
+        let mut host = Host::filled();
+        host.volume.stop_tracking_if_unused().unwrap();
+        let mut blocks = Vec::from_iter(host.blocks());
+        fastrand::shuffle(&mut blocks);
+        let (ended, others) = blocks.split_at(3);
+        for block in ended {
+            host.overwrite(*block);
+            fastrand::bool().then(|| host.sums().keep_up());
+        }
+        for block in &others[..fastrand::usize(1..4)] {
+            host.disk.arm(Fault::Kill, fastrand::u32(..40));
+            host.volume.write_blocking(&noise(host.bytes(*block))).ok();
+            fastrand::bool().then(|| host.sums().keep_up());
+            host.disk.crash(Fault::Kill);
+            host.start(false);
+        }
+        ended.iter().for_each(|block| host.flip(*block));
+        for block in &blocks {
+            assert_eq!(host.read(*block).is_err(), ended.contains(block));
+        }
+    });
+}
+
+#[test]
+fn no_kill_after_a_failed_sync_makes_a_sound_block_look_bad() {
+    seeds(0..300, || {
+        let mut host = Host::filled();
+        for _ in 0..10 {
+            let fault = any(&[Fault::Kill, Fault::Error, Fault::Full]);
+            host.disk.arm(fault, fastrand::u32(..any(&[20, 300])));
+            for _ in 0..fastrand::u8(..50) {
+                if host.random_step().is_err() && host.disk.is_down() {
+                    break;
+                }
+            }
+            host.disk.crash(Fault::Kill);
+            host.start(true);
+            host.blocks()
+                .for_each(|block| drop(host.read(block).unwrap()));
+        }
+    });
+}
+
+#[test]
 fn known_damage_outlasts_damage_to_the_checksums_log_unless_it_has_been_overwritten() {
     seeds(0..50, || {
         let mut host = Host::filled();

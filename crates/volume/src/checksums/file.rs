@@ -289,7 +289,7 @@ impl Checksums {
         let new = parts.iter().map(|part| &part[..]);
         let mut sums = sums_of(std::iter::once(before).chain(new).chain([after]));
 
-        intent.is_writing = true;
+        intent.begin(blocks, &sums);
         let offset = bytes.start;
         let write = Operation::Write {
             offset,
@@ -409,7 +409,10 @@ impl Checksums {
         if !intent.to_open.is_empty() {
             self.open_blocks(std::mem::take(&mut intent.to_open))?;
         }
-        intent.is_writing = true;
+        intent.begin(blocks, &[]);
+        if let unproven @ SumsChange::Unproven(_) = outcome(blocks) {
+            self.state.lock().change(unproven);
+        }
         work()?;
         intent.is_writing = false;
         let mut state = self.state.lock();

@@ -13,13 +13,14 @@
 //!
 //! A batch opens just its own blocks. A single write opens a whole region, which stays open while it is in use. So
 //! damage goes unnoticed if nothing has read it before a power cut that finds its block open. After a kill, [`written`]
-//! tells which of the open blocks were really written. Damage that has been found is logged before it is reported, if
+//! tells what the open blocks should hold. Damage that has been found is logged before it is reported, if
 //! the drive takes that. `journal/checksums.md` has the other designs.
 //!
 //! Nothing is computed or stored before [`Checksums::start`], unless the image has had checksums already.
 //!
 //! Locks are taken in this order: `upkeep`, a range, `settling`, `log`, `state`.
 
+mod after_kill;
 mod damage;
 mod file;
 mod log;
@@ -50,7 +51,8 @@ use crate::image::Image;
 use crate::provenance::seal;
 use crate::state::Identity;
 use crate::storage::{
-    Directory, File, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space, unblock,
+    Directory, File, FileTime, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space,
+    unblock,
 };
 use crate::units::{BlockRange, BlockSet, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
@@ -100,10 +102,13 @@ pub struct Checksums {
 impl Checksums {
     /// Opens the checksums of the image in `file`. If it has none, or their log is damaged, all its data is unproven.
     /// A drive that fails as a whole is waited for, because the log may be all that knows of some damage.
+    ///
+    /// An image that is known to have kept its unsynced writes comes with the time of its last write, as `cached`.
     pub(crate) fn open(
         directory: &Arc<dyn Directory>,
         disk: &DiskName,
         file: Arc<dyn File>,
+        cached: Option<FileTime>,
     ) -> io::Result<Self> {
         let length = file.length()?;
         // A page whose write-back once failed looks clean, and a checksum of it would not fit what the drive has.
@@ -129,27 +134,33 @@ impl Checksums {
                 (Log::Absent, Sums::default(), first)
             }
         };
-        let mut state = State::default();
+        let (mut state, mut changes) = (State::default(), Vec::new());
         if let Some(end) = log.end() {
-            if let Some(written) = Written::recover(&**directory, end)? {
-                let open = last
-                    .open
-                    .iter()
-                    .flat_map(|run| written.overlapping(run.numbers()));
+            if let Some(listed) = Written::recover(&**directory, end)? {
+                let written = listed.blocks();
+                let open = (last.open.iter()).flat_map(|run| written.overlapping(run.numbers()));
                 last.open = runs_of(&open.collect());
+                if let Some(modified) = cached {
+                    changes = listed.into_changes(&file, modified)?;
+                    // The list of damaged blocks may be from before their writes.
+                    let damaged = last.damaged.keys().map(|it| BlockRange::single(*it));
+                    last.open = damaged.filter(|it| sums::covers(&written, *it)).collect();
+                }
             }
             // A crash may have come between a settling and the change of that list.
             if read_damage(&**directory, RETIRED_FILE)?.unwrap_or_default() != last.damaged {
                 state.has_outdated_list = store_damage(&**directory, &last.damaged, true).is_err();
             }
         }
-        state.written = Written::create(&**directory, log.end().unwrap_or_default(), &last.open);
         let is_started = (matches!(log, Log::Open { .. }) || !last.damaged.is_empty()).into();
         let table = directory.open(Path::new(TABLE_FILE))?;
         table.as_ref().map_or(Ok(()), |table| table.claim())?;
         (state.sums, state.generation) = (sums, last.generation);
         (state.damaged, state.confirmed) = (last.damaged.clone(), last.damaged);
-        (last.open.into_iter()).for_each(|run| state.change(SumsChange::Unproven(run)));
+        changes.extend(last.open.into_iter().map(SumsChange::Unproven));
+        let written = Written::create(&**directory, log.end().unwrap_or_default(), &changes);
+        changes.into_iter().for_each(|change| state.change(change));
+        state.written = written;
         Ok(Self {
             directory: Arc::clone(directory),
             disk: disk.clone(),
@@ -184,7 +195,7 @@ impl Checksums {
         if times.is_none_or(|(image, log)| image.modified >= log.modified) {
             return Ok(false);
         }
-        let sums = Self::open(directory, &identity.name, Arc::clone(file))?;
+        let sums = Self::open(directory, &identity.name, Arc::clone(file), None)?;
         let fails_check = |bytes: &ByteRange| {
             let read = block_on(sums.read_with_sums(BlockRange::covering(bytes.clone())));
             read.is_ok_and(|(_, found, right)| found != right)
@@ -200,7 +211,7 @@ impl Checksums {
         file: &Arc<dyn File>,
         wrong: &[ByteRange],
     ) -> io::Result<()> {
-        let sums = Self::open(directory, &identity.name, Arc::clone(file))?;
+        let sums = Self::open(directory, &identity.name, Arc::clone(file), None)?;
         if !sums.is_started() {
             return Ok(());
         }
@@ -327,6 +338,20 @@ impl Checksums {
     /// Whether any read has failed its check since the image was opened.
     pub fn has_ever_failed(&self) -> bool {
         self.has_ever_failed.load(Ordering::SeqCst)
+    }
+
+    /// Whether [`Checksums::make_room`] must come before the next write. This never waits for I/O.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.state.lock().written.is_crowded()
+    }
+
+    /// Settles the checksums of a disk that writes so fast that their list in shared memory would overflow.
+    pub(crate) async fn make_room(self: &Arc<Self>) -> io::Result<()> {
+        if !self.is_crowded() {
+            return Ok(());
+        }
+        let this = Arc::clone(self);
+        unblock(move || this.settle_if(|state| state.written.is_crowded())).await
     }
 
     /// Opens the blocks of `writes` with one sync, for as long as the result is kept.

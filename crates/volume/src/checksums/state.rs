@@ -32,7 +32,7 @@ pub(super) struct State {
     pub unlogged: Vec<SumsChange>,
     /// The blocks that may be written. The log calls at least these open.
     pub open: RangeSet,
-    /// The open blocks that may really have been written.
+    /// What the open blocks hold, for the next process.
     pub written: Written,
     /// The blocks of each [`Intent`].
     intents: Slab<Runs>,
@@ -55,6 +55,7 @@ pub(super) struct State {
 impl State {
     pub(super) fn change(&mut self, change: SumsChange) {
         self.sums.apply(&change);
+        self.written.add(&change);
         let single = match &change {
             SumsChange::Written { first, sums } if sums.len() == 1 => (*first, sums[0]),
             _ => return self.unlogged.push(change),
@@ -137,8 +138,7 @@ impl State {
 
     /// Takes the changes that the log lacks, for a settling.
     pub(super) fn take_unlogged(&mut self) -> Vec<SumsChange> {
-        let unfinished = self.intents.iter().flat_map(|(_, runs)| runs);
-        self.written.begin_settling(unfinished.copied());
+        self.written.begin_settling();
         std::mem::take(&mut self.unlogged)
     }
 
@@ -162,6 +162,8 @@ pub(crate) struct Intent {
     pub(super) to_open: Runs,
     /// Whether the blocks may hold anything, because their write has begun and has not succeeded.
     pub(super) is_writing: bool,
+    /// The half of [`Written`] that lists the write.
+    half: Option<usize>,
 }
 
 impl Intent {
@@ -172,7 +174,6 @@ impl Intent {
         region: BlockRange,
     ) -> Self {
         let mut state = shared.lock();
-        state.written.add(blocks);
         let is_open = covers(&state.open, blocks);
         if (!is_open || state.batches == 0) && !covers(&state.regions[0], region) {
             state.regions[0].insert(region.numbers());
@@ -183,7 +184,14 @@ impl Intent {
             is_batch: false,
             to_open: Vec::from_iter((!is_open).then_some(region)),
             is_writing: false,
+            half: None,
         }
+    }
+
+    /// Notes that the write begins, which gives `blocks` these `sums`, or makes them zeroes if there are none.
+    pub(super) fn begin(&mut self, blocks: BlockRange, sums: &[u32]) {
+        self.half = Some(self.state.lock().written.begin_write(blocks, sums));
+        self.is_writing = true;
     }
 
     /// Announces the writes of a batch, and opens no more than their `runs`.
@@ -196,6 +204,7 @@ impl Intent {
             to_open: closed.copied().collect(),
             key: state.intents.insert(runs),
             is_batch: true,
+            half: None,
             is_writing: false,
         }
     }
@@ -208,6 +217,9 @@ impl Drop for Intent {
         let runs = state.intents.remove(self.key);
         if self.is_writing {
             (runs.into_iter()).for_each(|run| state.change(SumsChange::Unproven(run)));
+        }
+        if let Some(half) = self.half {
+            state.written.end_write(half);
         }
     }
 }

@@ -149,19 +149,25 @@ impl Checksums {
 
     /// Makes the list of damaged blocks durable. The caller holds no range.
     pub(super) fn settle_damage(&self) -> io::Result<()> {
-        let settling = self.settling.lock();
-        let state = self.state.lock();
-        let is_stored = state.damaged == state.confirmed && state.confirming.is_empty();
-        drop((state, settling));
-        match is_stored {
-            true => Ok(()),
-            false => self.settle(true),
-        }
+        self.settle_if(|state| state.damaged != state.confirmed || !state.confirming.is_empty())
     }
 
     /// Syncs the image, logs the changes that this has made durable, and closes their blocks.
     fn settle(&self, is_forced: bool) -> io::Result<()> {
-        let _settling = self.settling.lock();
+        self.settle_alone(&self.settling.lock(), is_forced)
+    }
+
+    /// Settles if that `is_due` once any settling that is under way has ended.
+    pub(super) fn settle_if(&self, is_due: impl FnOnce(&State) -> bool) -> io::Result<()> {
+        let settling = self.settling.lock();
+        let is_due = is_due(&self.state.lock());
+        match is_due {
+            true => self.settle_alone(&settling, true),
+            false => Ok(()),
+        }
+    }
+
+    fn settle_alone(&self, _settling: &MutexGuard<()>, is_forced: bool) -> io::Result<()> {
         let has_log = matches!(*self.log.lock(), Log::Open { .. });
         let mut state = self.state.lock();
         let was_open = state.close_idle_blocks();

@@ -158,7 +158,9 @@ impl Image {
         &self,
         write: &WriteOp,
     ) -> io::Result<impl Future<Output = io::Result<()>>> {
-        let data = (write.data()).filter(|_| self.reserve.is_whole() && !self.has_preserver());
+        let is_crowded = self.checksums.as_ref().is_some_and(|it| it.is_crowded());
+        let is_ready = self.reserve.is_whole() && !self.has_preserver() && !is_crowded;
+        let data = write.data().filter(|_| is_ready);
         let data = data.ok_or(io::ErrorKind::WouldBlock)?;
         Ok(self.queue_write(write.bytes().start, vec![data.clone()]))
     }
@@ -197,10 +199,13 @@ impl Image {
         writes: &[WriteOp],
         opens_regions: bool,
     ) -> io::Result<Option<Intent>> {
-        match self.checksums.as_ref().filter(|it| it.is_started()) {
-            Some(sums) if opens_regions => sums.open_regions(writes).await.map(|()| None),
-            Some(sums) => sums.intend(writes).await.map(Some),
-            None => Ok(None),
+        let Some(sums) = self.checksums.as_ref().filter(|it| it.is_started()) else {
+            return Ok(None);
+        };
+        sums.make_room().await?;
+        match opens_regions {
+            true => sums.open_regions(writes).await.map(|()| None),
+            false => sums.intend(writes).await.map(Some),
         }
     }
 

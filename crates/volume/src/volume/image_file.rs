@@ -94,6 +94,7 @@ pub(super) fn open(
         discard_logs(directory, state)?;
     }
     let sync_counter = sync_counter.filter(|_| is_live);
+    let modified = directory.metadata(&identity.image).map(|it| it.modified);
     let is_newly_sealed = is_live && !is_in_place && seal::put_on(&*file, stored.size_bytes);
     let allocation = directory.allocation(&identity.image, &*file);
     let mut image = Image::new(
@@ -106,13 +107,24 @@ pub(super) fn open(
     if shares_space {
         image = image.with_reserve(directory.reserve());
     }
+    let witness = state.witness();
+    // The witness outlasts the replay of a file system, which costs unsynced writes just as a power cut does.
+    let page_cache = if let Cache::Held(it) = state.caches.of_all {
+        it
+    } else {
+        0
+    };
+    let is_remounted = ![0, page_cache].contains(&witness.get(Word::PageCache));
     if has_checksums {
-        image = image.with_checksums(
-            Checksums::open(shared_directory, &identity.name, Arc::clone(&file))?.into(),
-        );
+        let has_cache = witness.is_inherited()
+            && state.caches.of_all == Cache::Held(witness.get(Word::PageCache))
+            && state.get().cache != Cache::Lost
+            && (witness.get(Word::HasLostBlocks) == 0 && !is_drive_doubted(&*file));
+        let cached = modified.filter(|_| has_cache);
+        let sums = Checksums::open(shared_directory, &identity.name, Arc::clone(&file), cached)?;
+        image = image.with_checksums(sums.into());
     }
     let image = Arc::new(image);
-    let witness = state.witness();
     image.file().watch_new_blocks(Some(Arc::clone(witness)))?;
     if witness.is_inherited() && is_drive_doubted(image.file()) {
         witness.set(Word::HasLostBlocks, 1);
@@ -122,13 +134,6 @@ pub(super) fn open(
         image.undo_lost_blocks()?;
         witness.set(Word::HasLostBlocks, 0);
     }
-    // The witness outlasts the replay of a file system, which costs unsynced writes just as a power cut does.
-    let page_cache = if let Cache::Held(it) = state.caches.of_all {
-        it
-    } else {
-        0
-    };
-    let is_remounted = ![0, page_cache].contains(&witness.get(Word::PageCache));
     let may_lose_writes = match state.get().cache {
         Cache::Lost => true,
         Cache::Held(_) => false,
