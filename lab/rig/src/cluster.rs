@@ -1,6 +1,6 @@
 //! A cluster's nodes, and the operations that concern several of them.
 
-use std::{collections::HashSet, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -174,16 +174,28 @@ impl Cluster {
     }
 
     /// Waits until every running controller answers, and lists every running agent as up.
+    ///
+    /// A host stays up for five seconds after its agent has stopped. So a report that is older than the
+    /// running agent does not count.
     pub fn wait_until_up(&self) -> Result<()> {
         let running = |role| self.with_role(role).filter(|node| node.is_running());
         for controller in running(Role::Controller) {
             let cli = self.cli.through(controller.listen_address());
             wait_for("the hosts to be up", TIMEOUT, || {
                 if controller.is_running() {
-                    let hosts = cli.hosts()?.into_iter();
-                    let up: HashSet<_> = hosts.filter(|h| h.up).map(|host| host.name).collect();
-                    for agent in running(Role::Agent) {
-                        ensure!(up.contains(agent.name()), "{} is down", agent.name());
+                    let ages: Vec<_> = running(Role::Agent)
+                        .filter_map(|agent| Some((agent.name(), agent.age()?)))
+                        .collect();
+                    let hosts = cli.hosts()?;
+                    for (name, age) in ages {
+                        let host = (hosts.iter().find(|host| host.name == name && host.up))
+                            .with_context(|| format!("{name} is down"))?;
+                        let report_age = host.other.get("last_report_seconds");
+                        ensure!(
+                            (report_age.and_then(serde_json::Value::as_f64))
+                                .is_none_or(|it| it < age.as_secs_f64()),
+                            "only an earlier agent of {name} has reported"
+                        );
                     }
                 }
                 Ok(())

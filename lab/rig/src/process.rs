@@ -7,7 +7,7 @@ use std::{
     process::{Child, Command, ExitStatus, Stdio},
     sync::Arc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -47,6 +47,7 @@ impl Run for Command {
 pub struct Process {
     child: Child,
     log: PathBuf,
+    pub(crate) started: Instant,
     is_paused: Arc<Mutex<bool>>,
     /// Files to remove once the process has ended.
     pub(crate) leftovers: Vec<PathBuf>,
@@ -60,6 +61,7 @@ impl Process {
             .stdin(Stdio::null())
             .stdout(file.try_clone()?)
             .stderr(file);
+        let started = Instant::now();
         let child = command
             .spawn()
             .with_context(|| format!("cannot start {command:?}"))?;
@@ -69,6 +71,7 @@ impl Process {
             child,
             is_paused,
             log: log.into(),
+            started,
             leftovers: Vec::new(),
         })
     }

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Guest, Layout, Pattern};
-use tidewater_rig::{Cluster, Run, Sandbox, TIMEOUT, have_root, wait_until};
+use tidewater_rig::{Cluster, Run, Sandbox, have_root};
 
 use crate::harness::{ClusterExt, MIB, with_cluster};
 
@@ -25,16 +25,6 @@ fn serves_and_moves(cluster: &Cluster, warning: &str) -> Result<()> {
     guest.verify_whole_disk(&uri)?;
     ensure!(cluster.node("ash").log()?.contains(warning), "no warning");
     Ok(())
-}
-
-/// A host stays up for five seconds after its agent has stopped, so that says nothing of the next agent.
-fn await_second_start(cluster: &Cluster) -> Result<()> {
-    wait_until("the new agent to report", TIMEOUT, || {
-        let log = cluster.node("ash").log()?;
-        let (_, since_start) = log.rsplit_once(" started ").unwrap_or_default();
-        Ok(log.matches(" started ").count() > 1
-            && since_start.contains("in touch with a controller"))
-    })
 }
 
 /// Makes `io_uring_setup` fail in this process and its children, as many containers do.
@@ -77,7 +67,7 @@ fn without_io_uring() -> Result<()> {
         ash.start_with(|command| unsafe {
             command.pre_exec(forbid_io_uring);
         })?;
-        await_second_start(cluster)?;
+        cluster.wait_until_up()?;
         cluster.cli().disk_create("db", DISK_BYTES, "ash")?;
         serves_and_moves(cluster, "io_uring is not available")
     })
@@ -103,7 +93,7 @@ fn without_direct_io() -> Result<()> {
         Command::new("mv").arg(&image).arg(&images).run()?;
         std::os::unix::fs::symlink(images.join("image.raw"), image)?;
         ash.start()?;
-        await_second_start(cluster)?;
+        cluster.wait_until_up()?;
         serves_and_moves(cluster, "no direct I/O")
     })
 }

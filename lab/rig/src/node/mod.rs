@@ -204,6 +204,11 @@ impl Node {
         matches!(process.exit_status(), Ok(None)).then(|| process.id())
     }
 
+    /// How long ago the node's latest process was started.
+    pub(crate) fn age(&self) -> Option<Duration> {
+        (self.process.lock().as_ref()).map(|process| process.started.elapsed())
+    }
+
     /// Whether the node has a process. A paused process counts as running.
     pub fn is_running(&self) -> bool {
         self.process_id().is_some()
