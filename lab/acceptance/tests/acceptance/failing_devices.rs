@@ -3,17 +3,44 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::{
-    DeviceFault, FileSystem, Node, Operation, PowerLoss, StandbyState, TIMEOUT, have_root,
-    wait_for, wait_until,
+    Cluster, DeviceFault, FileSystem, Node, Operation, PowerLoss, Run, StandbyState, TIMEOUT,
+    have_root, wait_for, wait_until,
 };
 
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
 
+/// Makes the disk "db" on ash, and returns a guest that has not flushed its last write.
+fn unflushed_guest(cluster: &Cluster) -> Result<Connection> {
+    cluster.cli().disk_create("db", 16 * MIB, "ash")?;
+    let guest = Connection::open(&cluster.node("birch").follow_uri("db"))?;
+    guest.write(0, &[1; 4096])?;
+    guest.execute(Request::Flush)?;
+    guest.write(0, &[2; 4096])?;
+    Ok(guest)
+}
+
+/// Has the drive refuse writes to ash's `files`, so that the next sync of the image of "db" fails.
+fn fail_next_sync(cluster: &Cluster, files: Vec<PathBuf>) -> Result<()> {
+    let (ash, image) = (cluster.node("ash"), cluster.image("db", "ash")?);
+    let file = File::options().write(true).open(&image)?;
+    ash.break_device(DeviceFault::FailingIn(Operation::Write, files))?;
+    // The agent leaves nothing in the page cache, so its sync needs this page to fail on.
+    Ok(file.write_all_at(&[2; 4096], 0)?)
+}
+
+fn wait_for_log(host: &Node, words: &str, times: usize) -> Result<()> {
+    wait_until(words, TIMEOUT, || {
+        Ok(host.log()?.matches(words).count() >= times)
+    })
+}
+
+/// The agent's own sync tells a page's failure from its flush's. So the drive goes on, and no power cut tells the guest.
 #[test]
 fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record() -> Result<()> {
     if !have_root() {
@@ -24,39 +51,60 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
         .file_systems(FileSystem::Ext4, 512 * MIB);
     run_scenario(hosts.faulty_devices(), |cluster| {
         let ash = cluster.node("ash");
-        cluster.cli().disk_create("db", 16 * MIB, "ash")?;
-        let guest = Connection::open(&cluster.node("birch").follow_uri("db"))?;
-        guest.write(0, &[1; 4096])?;
-        guest.execute(Request::Flush)?;
+        let guest = unflushed_guest(cluster)?;
+        let image = cluster.image("db", "ash")?;
+        // A state file on bad sectors would be moved off them.
+        let state = image.with_file_name("state");
+        Command::new("chattr").arg("+i").arg(&state).run()?;
+        fail_next_sync(cluster, vec![image])?;
+        wait_for_log(ash, "storing the copy's state failed", 1)?;
+        wait_for_log(ash, "closed uncleanly", 1)?;
+        ash.drop_caches()?;
+        ash.repair_device()?;
+        Command::new("chattr").arg("-i").arg(&state).run()?;
 
-        guest.write(0, &[2; 4096])?;
-        let image = File::options()
-            .write(true)
-            .open(cluster.image("db", "ash")?)?;
-        ash.break_device(DeviceFault::FailingIn(Operation::Write, ash.data_files()?))?;
-        // The agent leaves nothing in the page cache, so its sync needs this page to fail on.
-        image.write_all_at(&[2; 4096], 0)?;
+        wait_for_log(ash, "serving epoch=2", 1)?;
+        ensure!(
+            guest.execute(Request::Flush).is_err(),
+            "a flush hid the loss of a write"
+        );
+        Ok(())
+    })
+}
+
+/// A guest's flush cannot tell a page's failure from its flush's, so it stops the drive.
+#[test]
+fn a_guest_is_dropped_after_a_failed_sync_that_has_stopped_the_drive() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?
+        .namespaces()
+        .file_systems(FileSystem::Ext4, 512 * MIB);
+    run_scenario(hosts.faulty_devices(), |cluster| {
+        let ash = cluster.node("ash");
+        let guest = unflushed_guest(cluster)?;
+        fail_next_sync(cluster, ash.data_files()?)?;
         // If a sync of the agent's own has stopped the drive first, this flush gets its error only once ash serves again.
         std::thread::scope(|scope| {
             let flush = scope.spawn(|| guest.execute(Request::Flush));
-            wait_until("the copy to be closed", TIMEOUT, || {
-                Ok(ash.log()?.contains("closed uncleanly"))
-            })?;
+            wait_for_log(ash, "closed uncleanly", 1)?;
             ash.drop_caches()?;
             ash.repair_device()?;
-            // A sync on the ring cannot tell this page's failure from that of its flush.
             if ash.log()?.contains("so its drive is stopped") {
-                ash.restart()?;
-                wait_until("the next agent to refuse the copy", TIMEOUT, || {
-                    Ok(ash.log()?.contains("cannot open a copy"))
-                })?;
+                ash.kill();
+                let refusals = ash.log()?.matches("cannot open a copy").count();
+                ash.start()?;
+                wait_for_log(ash, "cannot open a copy", refusals + 1)?;
+                ensure!(
+                    !ash.log()?.contains("serving epoch=2"),
+                    "a stopped drive has served"
+                );
                 ash.cut_power(PowerLoss::Total)?;
                 ash.start()?;
             }
 
-            wait_until("ash to serve again", TIMEOUT, || {
-                Ok(ash.log()?.contains("serving epoch=2"))
-            })?;
+            wait_for_log(ash, "serving epoch=2", 1)?;
             ensure!(
                 flush.join().expect("the flush is answered").is_err(),
                 "the device took the write"
