@@ -466,3 +466,12 @@ Three failures were the check's own:
 - The first try of `upgrades` did not start, because it ran from a copy of the tree without its history.
 
 One storm, `strict`, the trials `upgrades` and `storage`, and the drills `evacuations` and `failovers` were repeated on 0f1c1b2e with the fix for P166. All 69 promises that they tested held, and so did the story of P166.
+
+### What became of that run's open questions
+
+**P78 under the torture rig** was the load, passed on by a rule of the product's. A new connection's first request waits for the writes that older connections have begun, as P9 needs.
+In the record, each of the three reads that was given up after 5 s had been sent behind 280 to 344 such writes. Those were answered at about 45 a second throughout, and ended 0.3 to 2.3 s after the rig had given up.
+On a drive with a delay of 5 ms, a first read waited 0.57 s behind 100 writes and 1.46 s behind 300, while an older connection's read took 0.01 s. 7fea7fea gave the same times.
+So the wait is one queue of the drive's time, and nothing hung. The disk that recovered in 35 s had no such read, and its lateness is not explained beyond the load.
+
+**The story of review 42 had gone blind.** It looked for the old bytes, but the lost block now fails its checksum. The flush still succeeds, so the limit stands. The story now takes any read but the new bytes for a loss.
