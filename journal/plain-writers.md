@@ -20,18 +20,22 @@ Only the last was built. The others were judged from the code.
 
 ## The rule
 
-`ownership/plain_writer.rs` has it, and `ownership/tests/plain_writer.rs` tries every history of six steps with two clients, broken sessions and handoffs.
-The owner counts the writer's writes. A waiting write goes ahead only if that count and the epoch are as it first found them, and fails otherwise, so it never lands over a later one.
-The count begins at random, and a write gets one turn only, since [it could land late otherwise](bugs/waiting-write-lands-late.md). A handoff [waits a moment for such a write](bugs/handoff-fails-the-write-of-a-migrated-guest.md).
+`ownership/plain_writer.rs` has it, and `ownership/tests/plain_writer.rs` tries every history of seven steps with two clients, broken sessions, attachments, and handoffs that succeed or fail.
+The owner gives a waiting address a random *ticket*, which any write from another address voids. The write is sent again with its ticket, and fails if that is void, so it never lands over a later one.
+The first design counted writes, and compared the count before the write was sent again. That [let it land late](bugs/waiting-write-lands-late.md), and [failed it at every handoff](bugs/handoff-fails-the-write-of-a-migrated-guest.md).
+
+A wait begins with the owner's first answer. A write that is held up before that cannot be told from one that was made later.
 
 A second client's first request makes the first client's agent [open a new session](newcomers.md). So a place that ended with its session would be free at just the wrong moment, and it is kept for 3 s instead.
+An agent whose client has gone says goodbye on the session, which ends the place at once. A place that a handoff has passed on is kept for its 3 s even so.
 A handoff's destination is told of the writer before the gate closes. Without that, the model finds two writers in three steps.
 
 This replaces no older mechanism. Stamps and the order of connections keep a dead client's write from a successor at the same address, which this rule lets in.
 
 ## Cost and remainder
 
-A handoff of a disk with such a writer opens one more connection, before its pause. A tool that follows one at another address may wait 3 s, and up to two minutes if that one's machine has vanished behind an agent that forwards for it.
+A handoff of a disk with such a writer opens one more connection, before its pause. A tool that follows one at another address waits for up to two minutes if that one's machine has vanished while idle, behind an agent that forwards for it (`plain_writer_changes.py vanishes`).
+That agent does not know of the rival, and to probe every idle writer so sharply would disconnect guests that are only cut off for a moment.
 At first that was so for any writer that was cut off, which a test of dead guests found. Now the first rival makes the owner's kernel probe the writer's connections, and they end after 5 s of silence from then on.
 A forwarding agent that held a vanished guest's write still kept its place until TCP gave up on the probe, which `history/dead_guests_write_lands_late.py hosts` found. It now gives the place up after 5 s without a sign of life, and keeps the guest's connection.
 

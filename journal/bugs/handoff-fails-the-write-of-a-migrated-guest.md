@@ -2,21 +2,23 @@
 
 ## How it showed
 
-A guest migrated on a plain `follow/` export, its source ended, and `move complete` followed at once. The guest's first write got an I/O error, although nobody else had written.
+A guest migrated on a plain `follow/` export, and `move complete` followed. The guest's first write got an I/O error, although nobody else had written.
 
 ## Cause
 
-The guest's address had changed, so its write [waited for the source's place](../plain-writers.md), which is kept for up to 3 s. A change of epoch fails every waiting write, because the new owner lacks the old one's count.
+The guest's address had changed, so its write [waited for the source's place](../plain-writers.md). A change of epoch failed every waiting write, because the new owner could not know whether the first client had written.
 
 ## Fix
 
-A handoff does not begin its preparation while a write is waiting, for at most 5 s. Guests are served meanwhile.
+The first fix put the handoff off for up to 5 s while a write waited. That left the error for a source that stays connected longer, and it is gone again.
+
+The source now sends the valid tickets to the destination, after its gate has closed for good and before the cutover. They hold in the very next epoch only, whichever of the two wins that.
+A destination ignores tickets that come after it has won, since it may have taken writes. A copy whose gate is closed gives out none, and the waiting agent asks again.
 
 ## Test
 
-`plain_writer_changes.py move` failed before the fix.
+`plain_writer_changes.py move` and `late-exit` failed before. The model finds a write that fails for no reason if the tickets are left out.
 
-## Cost and remainder
+## Cost
 
-A disk that really has a second writer is handed over 5 s later. The write still fails if the source stays connected for longer (`late-exit`), or if it begins to wait between the preparation and the cutover.
-The whole fix is to send the final count to the destination after the gate has closed, as the stamps are sent. That changes the protocol, and is not built.
+The pause of a handoff grows by one connection to the destination, but only if an address has waited within the last minute. If that takes more than a second, the handoff goes on and the write fails.

@@ -6,19 +6,21 @@ A client had written through a plain export, and a write from a second address w
 
 ## Cause
 
-A waiting write goes ahead if the owner's epoch and its count of writes are as it first found them. That failed in two ways, and the model has neither.
+A waiting write went ahead if the owner's epoch and its count of writes were as it first found them. That failed in three ways, and the model had none of them.
 
-- An agent that has just started names its former epoch until it has claimed the next, and its count began at zero. The count is also zero after a handoff, so a write that began to wait then saw no change.
+- An agent that has just started names its former epoch until it has claimed the next, and its count began at zero.
 - A write whose turn had come could be refused again, because the first client was back. It then began a new wait with a new count, which already included that client's write.
+- The count was compared before the write was sent again, and did not travel with it. So the write could land after a client that had come, written and gone while it was on its way.
 
 ## Fix
 
-The count begins at a random number. A write that is refused after its turn has come fails.
+A random ticket replaces the count, and the owner checks it as it lets the write in. A forwarding agent sends such a write only on a session that it has opened with that ticket.
+A write that is refused after its turn goes on waiting with the same ticket. An attachment that has come and gone voids the tickets too.
 
 ## Test
 
-`plain_writer_changes.py unowned` and `returns` failed before the fix. `restart` passed, because an agent that has claimed its disk has a new epoch.
+`plain_writer_changes.py unowned`, `returns` and `visits` failed before. `restart` passed, because an agent that has claimed its disk has a new epoch. In the model the turn and the write's arrival are now separate steps.
 
-## Cost and remainder
+## Cost
 
-There is no cost for a single writer. The count does not travel with the write. So once the first client has gone and the turn has come, the write is like any other on its way, and can still land after a client that has come and gone meanwhile.
+There is none for a single writer. A forwarded client that has waited opens two more sessions.

@@ -73,7 +73,9 @@ pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
 pub use memory::{InvalidResumeName, LastStop, Reliance, ResumeName};
 pub use name_reuse::{name_freed_at, with_name_freed_at};
 pub use newcomers::{Newcomers, Stamp, Stamps};
-pub use plain_writer::{ClientAddress, PlainClient, PlainWriter, Rivalry, WRITER_LINGER};
+pub use plain_writer::{
+    ClientAddress, PlainClient, PlainPeriod, PlainWriter, Rivalry, Ticket, Tickets, WRITER_LINGER,
+};
 pub use provisioning::Provisioning;
 pub use record::{
     CopyLocation, Difference, DiskRecord, KeepReason, Mode, Move, MoveStats, Origin, Outcome,

@@ -1,11 +1,13 @@
 //! Lets one address at a time write through a disk's plain exports.
 //!
-//! Invariant: while a client that has written is connected, no write from another address is let in.
+//! Invariant: while a client that has written is connected, no write from another address is let in. A write that has
+//! waited is let in only if no other address has written since its wait began.
 //!
 //! Say that a VM at 10.0.0.5 has written, and is booted a second time at 10.0.0.6. The owner refuses that one's write, and
-//! its agent asks for the [`Rivalry`] until the first has gone. If the count of writes has changed by then, the first VM has
-//! written meanwhile, and the second's write fails instead of landing on top. A client's connection to the owner may be
-//! made anew at any time, so its place *lingers* for a moment, and a handoff's destination is told of it beforehand.
+//! its agent gets a [`Ticket`]. Once the first VM has gone, the write is sent again with the ticket. Any write from another
+//! address has voided that, so the second VM's write fails instead of landing on top. A client's connection to the owner may
+//! be made anew at any time, so its place *lingers* for a moment. A handoff's destination is told of the place beforehand,
+//! and gets the tickets once the source's gate has closed.
 
 use std::fmt;
 use std::net::IpAddr;
@@ -13,11 +15,18 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::HostName;
+use crate::attachments::AttachmentNumber;
+use crate::ids::{Epoch, HostName};
 
 /// How long a writer's place is kept for an agent that connects again. That takes two handshakes, and a pause of at
 /// most 250 ms. It is a judgement.
 pub const WRITER_LINGER: Duration = Duration::from_secs(3);
+
+/// A handoff passes on the tickets that were asked for within this time, since that lengthens its pause. It is a judgement.
+const WAITER_SILENCE_MAX: Duration = Duration::from_secs(60);
+
+/// Beyond this many addresses, the ticket that was asked for longest ago is void. It is a judgement.
+const WAITERS_MAX: usize = 64;
 
 /// Where a client of a plain export is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,20 +57,52 @@ impl fmt::Display for PlainClient {
     }
 }
 
+/// A random number that is valid for one address, until a client at another has written or may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// A period in which one agent sees every write to a disk, and none comes through an attachment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlainPeriod {
+    /// The epoch that the agent's copy has won.
+    pub epoch: Epoch,
+    /// The number of the disk's latest attachment, which has ended.
+    pub issued: AttachmentNumber,
+}
+
 /// What an owner tells a client whose write it has refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rivalry {
     /// Whether another address has the right to write.
     pub is_taken: bool,
-    /// It changes with each write from another address.
-    pub others_writes: u64,
+    /// The ticket that is valid for the client's address.
+    pub ticket: Ticket,
+}
+
+/// The tickets that were valid as a handoff's source stopped serving.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tickets {
+    ended: PlainPeriod,
+    valid: Vec<(ClientAddress, Ticket)>,
 }
 
 /// Who may write, as one host knows it. It does no I/O.
 #[derive(Clone, Debug, Default)]
 pub struct PlainWriter {
     place: Option<Place>,
-    writes: u64,
+    /// The one that has asked last comes last.
+    waiters: Vec<Waiter>,
+    /// The period in which their tickets are valid.
+    period: PlainPeriod,
+    /// Whether its epoch has no more writes, so that the tickets are valid in the next one too.
+    has_ended: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Waiter {
+    address: ClientAddress,
+    ticket: Ticket,
+    asked_at: Instant,
 }
 
 #[derive(Clone, Debug)]
@@ -71,19 +112,9 @@ struct Place {
     connections: usize,
     /// The place is kept until then, even with no connection. For one that is inherited, that is set by the first look.
     kept_until: Option<Instant>,
-    writes_before: u64,
 }
 
 impl PlainWriter {
-    /// Begins the count of writes at `writes`. An agent that has just started may still name its former epoch, so its
-    /// count must not be one that its predecessor has given out.
-    pub fn counting_from(writes: u64) -> Self {
-        Self {
-            place: None,
-            writes,
-        }
-    }
-
     fn place(&mut self, now: Instant) -> Option<&mut Place> {
         (self.place).take_if(|it| {
             *it.kept_until.get_or_insert(now + WRITER_LINGER) <= now && it.connections == 0
@@ -91,12 +122,11 @@ impl PlainWriter {
         self.place.as_mut()
     }
 
-    fn vacant_place(&self, client: PlainClient, kept_until: Option<Instant>) -> Place {
+    fn vacant_place(client: PlainClient, kept_until: Option<Instant>) -> Place {
         Place {
             client,
             connections: 0,
             kept_until,
-            writes_before: self.writes,
         }
     }
 
@@ -109,16 +139,16 @@ impl PlainWriter {
     #[must_use]
     pub fn join(&mut self, client: &PlainClient, now: Instant) -> bool {
         self.place(now);
-        let vacant = self.vacant_place(client.clone(), Some(now));
+        let vacant = Self::vacant_place(client.clone(), Some(now));
         let place = self.place.get_or_insert(vacant);
         let is_own = place.client.address == client.address;
         place.connections += usize::from(is_own);
         is_own
     }
 
-    /// Call this before each write of a connection that has joined.
-    pub fn note_write(&mut self) {
-        self.writes += 1;
+    /// Call this before each write from `address`.
+    pub fn note_write(&mut self, address: ClientAddress) {
+        self.waiters.retain(|it| it.address == address);
     }
 
     /// Notes the end of a connection that has joined. It `may_return` if it was only another agent's way to this one.
@@ -135,22 +165,77 @@ impl PlainWriter {
         match &mut self.place {
             Some(place) if place.client.address == client.address => place.kept_until = None,
             Some(place) if place.connections > 0 => {}
-            _ => self.place = Some(self.vacant_place(client, None)),
+            _ => self.place = Some(Self::vacant_place(client, None)),
         }
     }
 
-    /// What keeps a client at `address` from writing.
-    pub fn rivalry(&mut self, address: ClientAddress, now: Instant) -> Rivalry {
-        let others_writes = self.writes;
-        match self.place(now) {
-            Some(place) if place.client.address == address => Rivalry {
-                is_taken: false,
-                others_writes: place.writes_before,
-            },
-            place => Rivalry {
-                is_taken: place.is_some(),
-                others_writes,
-            },
+    /// Voids the tickets, unless this host has seen or inherited all that has happened before `period`.
+    fn enter(&mut self, period: PlainPeriod) {
+        if period == self.period {
+            return;
         }
+        let follows =
+            period.epoch == self.period.epoch.next() && period.issued == self.period.issued;
+        if !(self.has_ended && follows) {
+            self.waiters.clear();
+        }
+        (self.period, self.has_ended) = (period, false);
+    }
+
+    /// What keeps a client at `address` from writing. The gate must be open. The client gets the `fresh` ticket if it has
+    /// no valid one.
+    pub fn rivalry(
+        &mut self,
+        address: ClientAddress,
+        period: PlainPeriod,
+        fresh: Ticket,
+        now: Instant,
+    ) -> Rivalry {
+        self.enter(period);
+        let known = self.waiters.iter().position(|it| it.address == address);
+        let ticket = known.map_or(fresh, |index| self.waiters.remove(index).ticket);
+        if self.waiters.len() >= WAITERS_MAX {
+            self.waiters.remove(0);
+        }
+        self.waiters.push(Waiter {
+            address,
+            ticket,
+            asked_at: now,
+        });
+        let is_taken = (self.place(now)).is_some_and(|it| it.client.address != address);
+        Rivalry { is_taken, ticket }
+    }
+
+    /// Whether a write from `address` that has waited with `ticket` may go on to [`Self::join`].
+    #[must_use]
+    pub fn honours(&mut self, address: ClientAddress, ticket: Ticket, period: PlainPeriod) -> bool {
+        self.enter(period);
+        (self.waiters.iter()).any(|it| (it.address, it.ticket) == (address, ticket))
+    }
+
+    /// Notes that the gate has closed for good in `period`. Returns what the handoff's destination needs, if anything.
+    pub fn end(&mut self, period: PlainPeriod, now: Instant) -> Option<Tickets> {
+        self.enter(period);
+        self.has_ended = true;
+        let recent = (self.waiters.iter()).filter(|it| now < it.asked_at + WAITER_SILENCE_MAX);
+        let valid: Vec<_> = recent.map(|it| (it.address, it.ticket)).collect();
+        (!valid.is_empty()).then_some(Tickets {
+            ended: period,
+            valid,
+        })
+    }
+
+    /// Takes what [`Self::end`] has returned. That comes too late if this host's copy has `won` a later epoch.
+    pub fn inherit_tickets(&mut self, tickets: Tickets, won: Epoch, now: Instant) {
+        if won > tickets.ended.epoch {
+            return;
+        }
+        let waiter = |(address, ticket)| Waiter {
+            address,
+            ticket,
+            asked_at: now,
+        };
+        self.waiters = (tickets.valid.into_iter().take(WAITERS_MAX).map(waiter)).collect();
+        (self.period, self.has_ended) = (tickets.ended, true);
     }
 }

@@ -82,7 +82,7 @@ impl Export {
     /// Asks what keeps the client from writing. Returns `None` if the owner cannot be asked just now.
     pub(super) async fn ask_owner(&self) -> Option<Answer> {
         match &self.kind {
-            Kind::Own(own) => Some(own.ask()),
+            Kind::Own(own) => own.ask(),
             Kind::Follow(proxy) => proxy.ask().await,
             Kind::Frozen(_) | Kind::Backup(_) => Some(None),
         }

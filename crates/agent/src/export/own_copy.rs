@@ -51,10 +51,13 @@ impl OwnCopy {
         self.seat.get_or_init(|| seat);
     }
 
-    /// What keeps that client from writing.
-    pub(super) fn ask(&self) -> Answer {
+    /// What keeps that client from writing. Returns `None` if the copy may say so later.
+    pub(super) fn ask(&self) -> Option<Answer> {
         let copy = Arc::clone(&self.copy.lock());
-        self.seat.get()?.ask(&copy)
+        match self.seat.get() {
+            Some(seat) if !copy.volume.gate().is_refusing() => seat.ask(&copy),
+            _ => Some(None),
+        }
     }
 
     async fn execute_on(&self, copy: &LocalCopy, request: Request) -> Result<Reply, Error> {
@@ -90,6 +93,12 @@ impl BlockDevice for OwnCopy {
             };
             (copy, request) = next;
             *self.copy.lock() = Arc::clone(&copy);
+        }
+    }
+
+    fn note_goodbye(&self) {
+        if let Some(seat) = self.seat.get() {
+            seat.note_goodbye();
         }
     }
 

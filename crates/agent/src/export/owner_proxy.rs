@@ -26,7 +26,8 @@ use socket2::SockRef;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{
-    Attachment, ConnectionNumber, CopyId, DiskId, DiskRecord, Epoch, Requester, Stamp, WriteSession,
+    Attachment, ConnectionNumber, CopyId, DiskId, DiskRecord, Epoch, Requester, Stamp, Ticket,
+    WriteSession,
 };
 use tidewater_transport::ClientCertProof;
 use tidewater_version::Version;
@@ -143,6 +144,8 @@ impl Route {
 struct Remote {
     owner: CopyId,
     session_number: u64,
+    /// The owner lets in a write on this connection only while this is valid.
+    ticket: Option<Ticket>,
     client: Client,
     socket: Arc<OwnedFd>,
     pacer: Pacer,
@@ -227,6 +230,13 @@ impl OwnerProxy {
 
     /// Asks the owner what keeps that client from writing. Returns `None` if the owner cannot be asked just now.
     pub(super) async fn ask(&self) -> Option<Answer> {
+        match self.ask_once().await {
+            None => self.refresh().await.is_err().then_some(None),
+            answer => answer,
+        }
+    }
+
+    async fn ask_once(&self) -> Option<Answer> {
         let (context, record, owner) = (&self.host.context, self.record(), self.owner());
         let is_open =
             record.attachments.live().is_empty() && !record.has_session_ended(self.write_session);
@@ -234,7 +244,7 @@ impl OwnerProxy {
             return Some(None);
         };
         if owner.host == *context.name() {
-            return Some(seat.ask(&*self.host.disk(record.id)?.copy(owner.copy)?));
+            return seat.ask(&*self.host.disk(record.id)?.copy(owner.copy)?);
         } else if !context.has_version(Version::ONE_PLAIN_WRITER) {
             return Some(None);
         }
@@ -476,6 +486,7 @@ impl OwnerProxy {
             is_known: is_served || *self.known_to.lock() == Some(owner.copy),
             has_write: Arc::strong_count(&self.writes) > 1,
         };
+        let ticket = self.ticket();
         let seat = (self.seat.get()).filter(|_| context.has_version(Version::ONE_PLAIN_WRITER));
         let request = match self.plain_guest.get() {
             _ if let Some(seat) = seat => PeerRequest::RelayFrom {
@@ -484,6 +495,7 @@ impl OwnerProxy {
                 standing,
                 address: seat.client.address,
                 has_written,
+                ticket,
             },
             None => PeerRequest::Forward {
                 session,
@@ -556,6 +568,7 @@ impl OwnerProxy {
         let remote = Remote {
             owner: owner.copy,
             session_number,
+            ticket,
             pacer: Pacer::new(context, &owner.host, overhead(&connection))
                 .for_guests_of(disk, &self.record().name),
             client: Client::over(connection),
@@ -584,6 +597,19 @@ impl OwnerProxy {
             SockRef::from(&remote.socket).shutdown(Shutdown::Both).ok();
         }
         proved.await
+    }
+
+    fn ticket(&self) -> Option<Ticket> {
+        self.seat.get()?.ticket()
+    }
+
+    /// Returns the route of a writer that has gone, unless a write of it may still be on the way there.
+    fn route_for_goodbye(&self) -> Option<Arc<Route>> {
+        let is_idle =
+            self.has_written.load(Ordering::Relaxed) && Arc::strong_count(&self.writes) == 1;
+        (self.route.lock().clone()).filter(|route| {
+            matches!(&**route, Route::Remote(it, _) if is_idle && it.session_number == self.group.session_number())
+        })
     }
 
     fn address_of(&self, owner: &Redirect) -> Option<String> {
@@ -740,10 +766,12 @@ impl BlockDevice for OwnerProxy {
                         },
                     )
                 }
-                // A revoked write could still overtake a write that was sent on this session.
+                // A revoked write could still overtake a write that was sent on this session. A write that has waited
+                // needs a session that has its ticket.
                 Some(Route::Remote(remote, _))
                     if request.is_write()
-                        && remote.session_number < self.group.session_number() =>
+                        && (remote.session_number < self.group.session_number()
+                            || remote.ticket != self.ticket()) =>
                 {
                     Some(Err(Error::NotOwner))
                 }
@@ -847,7 +875,15 @@ impl BlockDevice for Follower {
     /// A route is driven by the thread that has made it, which must be the guest's own.
     fn start(&self) {
         let proxy = Arc::clone(&self.0);
-        tokio::spawn(async move { proxy.hung_up.run_until_cancelled(proxy.keep_route()).await });
+        tokio::spawn(async move {
+            proxy.hung_up.run_until_cancelled(proxy.keep_route()).await;
+            let route = proxy.route_for_goodbye();
+            drop(proxy);
+            // The owner then does not keep the writer's place for another session.
+            if let Some(Route::Remote(remote, _)) = route.as_deref() {
+                timeout(RETRY_MAX, remote.client.say_goodbye()).await.ok();
+            }
+        });
     }
 
     fn hang_up(&self) {

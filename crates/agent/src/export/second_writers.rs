@@ -4,7 +4,7 @@
 //! as read-only. Were it to wait there, it would count as begun, and would hold up every newer connection, even a reader's.
 //!
 //! So a second client's write meets a [`Seat`] at the owner, and comes back refused. Its [`Queue`] then asks the owner
-//! four times a second, and either sends it again or fails it.
+//! four times a second, and either fails it, or sends it again by a seat that carries its ticket.
 
 use std::ops::Range;
 use std::os::fd::OwnedFd;
@@ -17,9 +17,11 @@ use socket2::{SockRef, TcpKeepalive};
 use tidewater_api::agent::this_boot;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_ownership::{
-    ClientAddress, CopyLocation, Epoch, HostName, PlainClient, PlainWriter, Rivalry, WRITER_LINGER,
+    ClientAddress, CopyLocation, Epoch, HostName, PlainClient, PlainPeriod, PlainWriter, Rivalry,
+    Ticket, Tickets, WRITER_LINGER,
 };
 use tidewater_version::Version;
+use tokio::sync::{OnceCell, OwnedMutexGuard};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -37,27 +39,12 @@ const ASK_INTERVAL: Duration = Duration::from_millis(250);
 /// this long. It is the time that a client has for any other sign of life.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(5);
 
-/// A client no longer counts as waiting once it has not asked for this long. It is a judgement.
-const WAITER_SILENCE_MAX: Duration = Duration::from_secs(2);
-
 /// Who writes through one disk's plain exports.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Writers {
     rule: PlainWriter,
     /// The sockets of the writer's connections, until another client has come.
     unwatched: Vec<Weak<OwnedFd>>,
-    /// When a client was last told to wait, unless the place has changed hands since.
-    waiter_seen_at: Option<Instant>,
-}
-
-impl Default for Writers {
-    fn default() -> Self {
-        Self {
-            rule: PlainWriter::counting_from(fastrand::u64(..u64::MAX / 2)),
-            unwatched: Vec::new(),
-            waiter_seen_at: None,
-        }
-    }
 }
 
 impl Writers {
@@ -84,8 +71,11 @@ pub(crate) struct Seat {
     group: Arc<Group>,
     pub(super) client: PlainClient,
     socket: Arc<OwnedFd>,
-    is_relay: bool,
+    /// Whether the connection is only another agent's way to this one, which has not said that its client has gone.
+    may_return: AtomicBool,
     has_joined: AtomicBool,
+    /// While there is one, every write needs it to be valid.
+    ticket: Mutex<Option<Ticket>>,
 }
 
 impl Seat {
@@ -106,29 +96,48 @@ impl Seat {
             group,
             client,
             socket,
-            is_relay: false,
+            may_return: false.into(),
             has_joined: false.into(),
+            ticket: None.into(),
         }
     }
 
     /// The seat of a client whose requests another host forwards.
-    pub(crate) fn of_relay(group: Arc<Group>, client: PlainClient, socket: Arc<OwnedFd>) -> Self {
+    pub(crate) fn of_relay(
+        group: Arc<Group>,
+        client: PlainClient,
+        ticket: Option<Ticket>,
+        socket: Arc<OwnedFd>,
+    ) -> Self {
         Self {
             group,
             client,
             socket,
-            is_relay: true,
+            may_return: true.into(),
             has_joined: false.into(),
+            ticket: ticket.into(),
         }
     }
 
+    /// The ticket with which the client's writes must reach the owner just now.
+    pub(super) fn ticket(&self) -> Option<Ticket> {
+        *self.ticket.lock()
+    }
+
+    /// Has the place end with the connection.
+    pub(super) fn note_goodbye(&self) {
+        self.may_return.store(false, Ordering::Relaxed);
+    }
+
     /// Takes the right to write, unless another address has it. A client that has written does so on each new route.
-    pub(crate) fn join(&self) -> bool {
-        let writers = &mut *self.group.writers.lock();
-        let now = Instant::now();
-        let is_vacant = writers.rule.writer(now).is_none();
-        if !self.has_joined.load(Ordering::Relaxed) && writers.rule.join(&self.client, now) {
-            writers.waiter_seen_at.take_if(|_| is_vacant);
+    pub(crate) fn join(&self) {
+        self.join_in(&mut self.group.writers.lock());
+    }
+
+    fn join_in(&self, writers: &mut Writers) -> bool {
+        if !self.has_joined.load(Ordering::Relaxed)
+            && writers.rule.join(&self.client, Instant::now())
+        {
             self.has_joined.store(true, Ordering::Relaxed);
             writers.unwatched.retain(|it| it.strong_count() > 0);
             writers.unwatched.push(Arc::downgrade(&self.socket));
@@ -143,15 +152,24 @@ impl Seat {
         }
         // A handoff finds the writer by way of the copy.
         copy.plain_group.get_or_init(|| Arc::clone(&self.group));
-        if self.has_joined.load(Ordering::Relaxed) || !takes_plain_writes(copy) || self.join() {
-            self.group.writers.lock().rule.note_write();
-            return Ok(());
+        let (writers, address) = (&mut *self.group.writers.lock(), self.client.address);
+        let ticket = self.ticket();
+        if ticket.is_some() && copy.volume.gate().is_refusing() {
+            return Err(Error::NotOwner);
         }
-        Err(Error::ReadOnly)
+        let is_let_in = ticket.is_none_or(|it| writers.rule.honours(address, it, period(copy)))
+            && (self.has_joined.load(Ordering::Relaxed)
+                || !takes_plain_writes(copy)
+                || self.join_in(writers));
+        if !is_let_in {
+            return Err(Error::ReadOnly);
+        }
+        writers.rule.note_write(address);
+        Ok(())
     }
 
-    /// What keeps this client from writing to `copy`.
-    pub(super) fn ask(&self, copy: &LocalCopy) -> Answer {
+    /// What keeps this client from writing to `copy`. Returns `None` unless that serves just now.
+    pub(super) fn ask(&self, copy: &LocalCopy) -> Option<Answer> {
         answer_from(&self.group, copy, &self.client)
     }
 }
@@ -163,54 +181,51 @@ impl Drop for Seat {
                 .writers
                 .lock()
                 .rule
-                .leave(self.is_relay, Instant::now());
+                .leave(*self.may_return.get_mut(), Instant::now());
         }
     }
 }
 
 /// If not, the copy refuses every plain write by itself.
 fn takes_plain_writes(copy: &LocalCopy) -> bool {
-    !copy.volume.gate().is_refusing()
-        && (copy.record_cache.record()).is_none_or(|it| it.attachments.live().is_empty())
+    !copy.volume.gate().is_refusing() && !is_attached(copy)
 }
 
-/// Tells another host what keeps its `client` from writing to `copy`.
-pub(crate) fn answer(host: &Host, copy: &LocalCopy, client: &PlainClient) -> Answer {
+fn is_attached(copy: &LocalCopy) -> bool {
+    (copy.record_cache.record()).is_some_and(|it| !it.attachments.live().is_empty())
+}
+
+fn period(copy: &LocalCopy) -> PlainPeriod {
+    PlainPeriod {
+        epoch: copy.volume.epochs().won,
+        issued: copy.volume.gate().known_attachments().issued(),
+    }
+}
+
+/// Tells another host what keeps its `client` from writing to `copy`. Returns `None` unless that serves just now.
+pub(crate) fn answer(host: &Host, copy: &LocalCopy, client: &PlainClient) -> Option<Answer> {
     answer_from(plain_group(host, copy), copy, client)
 }
 
-fn answer_from(group: &Group, copy: &LocalCopy, client: &PlainClient) -> Answer {
-    let (is_open, epoch, disk) = (
-        takes_plain_writes(copy),
-        copy.volume.epochs().won,
-        copy.disk_name(),
-    );
+fn answer_from(group: &Group, copy: &LocalCopy, client: &PlainClient) -> Option<Answer> {
+    if is_attached(copy) {
+        return Some(None);
+    }
+    let disk = copy.disk_name();
     let (mut writers, now) = (group.writers.lock(), Instant::now());
-    let rivalry = is_open.then(|| writers.rule.rivalry(client.address, now))?;
+    // This is under the lock, so that no ticket is given out after the others have been handed over.
+    let period = copy.volume.gate().is_open().then(|| period(copy))?;
+    let fresh = Ticket(fastrand::u64(..));
+    let rivalry = writers.rule.rivalry(client.address, period, fresh, now);
     if rivalry.is_taken {
         writers.watch();
-        writers.waiter_seen_at = Some(now);
     }
     if let Some((first, true)) = writers.rule.writer(now).filter(|_| rivalry.is_taken)
         && copy.context.guests.note_second_writer(disk, first, client)
     {
         copy.context.report_due.notify_one();
     }
-    Some((epoch, rivalry))
-}
-
-/// Puts a handoff off for a few seconds while a write waits, which the change of owner would fail. That write may be the
-/// first of a guest that has just migrated, and then has its turn once its source's place is no longer kept.
-pub(crate) async fn await_waiters(copy: &LocalCopy) {
-    let seen_at = || copy.plain_group.get()?.writers.lock().waiter_seen_at;
-    let served = async {
-        while seen_at().is_some_and(|at| at.elapsed() < WAITER_SILENCE_MAX) {
-            sleep(ASK_INTERVAL).await;
-        }
-    };
-    timeout(WRITER_LINGER + WAITER_SILENCE_MAX, served)
-        .await
-        .ok();
+    Some(Some((period.epoch, rivalry)))
 }
 
 /// Has a handoff's destination keep the writer's place. Without that, another address may be first to reach it.
@@ -218,11 +233,26 @@ pub(crate) async fn hand_over(copy: &LocalCopy, to: &CopyLocation) {
     let writer =
         |group: &Arc<Group>| Some(group.writers.lock().rule.writer(Instant::now())?.0.clone());
     let client = copy.plain_group.get().and_then(writer);
-    if let Some(client) = client.filter(|_| copy.context.has_version(Version::ONE_PLAIN_WRITER)) {
+    if let Some(client) = client {
+        tell(copy, to, PeerRequest::InheritWriter(client)).await;
+    }
+}
+
+/// Passes the tickets on to a handoff's destination, without which it fails the writes that wait. The gate must be
+/// closed for good in the copy's epoch.
+pub(crate) async fn hand_over_tickets(copy: &LocalCopy, to: &CopyLocation) {
+    let end = |group: &Arc<Group>| group.writers.lock().rule.end(period(copy), Instant::now());
+    if let Some(tickets) = copy.plain_group.get().and_then(end) {
+        tell(copy, to, PeerRequest::InheritTickets(tickets)).await;
+    }
+}
+
+async fn tell(copy: &LocalCopy, to: &CopyLocation, request: PeerRequest) {
+    if copy.context.has_version(Version::ONE_PLAIN_WRITER) {
         let hello = PeerHello {
             disk: copy.volume.identity().disk,
             copy: to.copy,
-            request: PeerRequest::InheritWriter(client),
+            request,
         };
         timeout(ASK_INTERVAL * 4, dial(&copy.context, to, &hello))
             .await
@@ -233,6 +263,13 @@ pub(crate) async fn hand_over(copy: &LocalCopy, to: &CopyLocation) {
 /// Takes what [`hand_over`] has sent.
 pub(crate) fn inherit(host: &Host, copy: &LocalCopy, client: PlainClient) {
     plain_group(host, copy).writers.lock().rule.inherit(client);
+}
+
+/// Takes what [`hand_over_tickets`] has sent.
+pub(crate) fn inherit_tickets(host: &Host, copy: &LocalCopy, tickets: Tickets) {
+    // The epoch is read under the lock, so that no write in a later one has been noted.
+    let mut writers = plain_group(host, copy).writers.lock();
+    (writers.rule).inherit_tickets(tickets, copy.volume.epochs().won, Instant::now());
 }
 
 /// How a wait for another address has ended.
@@ -246,14 +283,39 @@ enum Turn {
     Overtaken,
 }
 
+/// What the writes of one connection share while they wait together, and until the last of them has ended.
+#[derive(Debug, Default)]
+struct Wait {
+    /// There is nothing if the owner's first answer named no rival.
+    claim: OnceCell<Option<Claim>>,
+    /// How often the owner has said that the place is free, unless the ticket is void. The write that asks holds the lock.
+    turns: tokio::sync::Mutex<Option<u64>>,
+    /// Whether a turn has come, after which no new write joins.
+    is_closed: AtomicBool,
+}
+
+/// Keeps a ticket on a connection's seat.
+#[derive(Debug)]
+struct Claim {
+    seat: Arc<Seat>,
+    epoch: Epoch,
+    ticket: Ticket,
+    /// A later wait's ticket would let this one's writes in, so that wait does not begin before they have ended.
+    _only: OwnedMutexGuard<()>,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        *self.seat.ticket.lock() = None;
+    }
+}
+
 /// One NBD connection's device. Its writes wait here while another address has the right to write.
 #[derive(Debug)]
 pub(crate) struct Queue {
     pub(super) device: Ordered<Export>,
-    /// Held by the one write that asks the owner for all of them.
-    asking: tokio::sync::Mutex<()>,
-    /// How many waits have ended, and the number of the latest that was overtaken.
-    waits: Mutex<(u64, u64)>,
+    wait: Mutex<Weak<Wait>>,
+    claiming: Arc<tokio::sync::Mutex<()>>,
     hung_up: CancellationToken,
 }
 
@@ -261,8 +323,8 @@ impl Queue {
     pub(super) fn new(device: Ordered<Export>) -> Self {
         Self {
             device,
-            asking: tokio::sync::Mutex::default(),
-            waits: Mutex::default(),
+            wait: Mutex::default(),
+            claiming: Arc::default(),
             hung_up: CancellationToken::new(),
         }
     }
@@ -272,78 +334,97 @@ impl Queue {
         &self,
         send: impl Fn() -> F,
     ) -> Result<Reply, Error> {
-        if self.device.inner().seat().is_none() {
+        let Some(seat) = self.device.inner().seat() else {
             return send().await;
-        }
-        let overtaken = || Error::Io("a client at another address is writing to this disk".into());
+        };
+        let (mut wait, mut turns) = (open_wait(&self.wait.lock()), 0);
         let mut last_turn = None;
         loop {
-            let (ended, _) = *self.waits.lock();
             // A new write joins those that wait.
-            if last_turn.is_some() || self.asking.try_lock().is_ok() {
+            if last_turn.is_some() || wait.is_none() {
                 let reply = send().await;
                 if reply != Err(Error::ReadOnly) || last_turn == Some(Turn::NoRival) {
                     return reply;
-                } else if last_turn == Some(Turn::Free) {
-                    // The place has been taken again, and a second wait would not count the writes until now.
-                    return Err(overtaken());
                 }
             }
-            last_turn = Box::pin(self.hung_up.run_until_cancelled(self.await_turn(ended))).await;
+            let wait = wait.get_or_insert_with(|| self.join_wait());
+            let turn = self.await_turn(seat, wait, &mut turns);
+            last_turn = Box::pin(self.hung_up.run_until_cancelled(turn)).await;
+            wait.is_closed.store(true, Ordering::Relaxed);
             match last_turn {
                 Some(Turn::Free | Turn::NoRival) => {}
-                Some(Turn::Overtaken) => return Err(overtaken()),
+                Some(Turn::Overtaken) => {
+                    return Err(Error::Io(
+                        "a client at another address is writing to this disk".into(),
+                    ));
+                }
                 None => return Err(Error::MustDisconnect("the guest has gone".into())),
             }
         }
     }
 
-    /// Waits for the turn of a write that was begun after so many waits had `ended`.
-    async fn await_turn(&self, ended: u64) -> Turn {
-        let _asking = self.asking.lock().await;
-        match *self.waits.lock() {
-            (_, overtaken) if overtaken > ended => return Turn::Overtaken,
-            (latest, _) if latest > ended => return Turn::Free,
-            _ => {}
-        }
-        let turn = self.watch_rival().await;
-        let (latest, overtaken) = &mut *self.waits.lock();
-        *latest += u64::from(turn != Turn::NoRival);
-        if turn == Turn::Overtaken {
-            *overtaken = *latest;
-        }
-        turn
+    fn join_wait(&self) -> Arc<Wait> {
+        let mut latest = self.wait.lock();
+        let wait = open_wait(&latest).unwrap_or_else(|| {
+            Arc::new(Wait {
+                turns: Some(0).into(),
+                ..Wait::default()
+            })
+        });
+        *latest = Arc::downgrade(&wait);
+        wait
     }
 
-    async fn watch_rival(&self) -> Turn {
-        let ask = async || loop {
+    async fn ask(&self) -> Answer {
+        loop {
             match self.device.inner().ask_owner().await {
-                Some(answer) => break answer,
+                Some(answer) => return answer,
                 None => sleep(ASK_INTERVAL).await,
             }
-        };
-        let Some(first) = ask().await.filter(|(_, rivalry)| rivalry.is_taken) else {
+        }
+    }
+
+    async fn claim(&self, seat: &Arc<Seat>) -> Option<Claim> {
+        let only = Arc::clone(&self.claiming).lock_owned().await;
+        let (epoch, Rivalry { ticket, .. }) = self.ask().await.filter(|(_, it)| it.is_taken)?;
+        *seat.ticket.lock() = Some(ticket);
+        Some(Claim {
+            seat: Arc::clone(seat),
+            epoch,
+            ticket,
+            _only: only,
+        })
+    }
+
+    /// Waits for a turn that is later than the ones that a write has `taken`.
+    async fn await_turn(&self, seat: &Arc<Seat>, wait: &Wait, taken: &mut u64) -> Turn {
+        let Some(claim) = wait.claim.get_or_init(|| self.claim(seat)).await else {
             return Turn::NoRival;
         };
-        loop {
+        let mut turns = wait.turns.lock().await;
+        while *turns == Some(*taken) {
             sleep(ASK_INTERVAL).await;
-            match ask().await {
-                Some((epoch, rivalry))
-                    if (epoch, rivalry.others_writes) == (first.0, first.1.others_writes) =>
-                {
-                    if !rivalry.is_taken {
-                        return Turn::Free;
-                    }
+            *turns = match self.ask().await {
+                Some((_, it)) if it.ticket == claim.ticket => {
+                    Some(*taken + u64::from(!it.is_taken))
                 }
-                Some((epoch, _)) if epoch == first.0 => return Turn::Overtaken,
+                Some((epoch, _)) if epoch == claim.epoch => None,
                 // The first client must find the new owner before this one's next write does.
                 _ => {
                     sleep(WRITER_LINGER).await;
-                    return Turn::Overtaken;
+                    None
                 }
-            }
+            };
         }
+        turns.map_or(Turn::Overtaken, |latest| {
+            *taken = latest;
+            Turn::Free
+        })
     }
+}
+
+fn open_wait(latest: &Weak<Wait>) -> Option<Arc<Wait>> {
+    (latest.upgrade()).filter(|it| !it.is_closed.load(Ordering::Relaxed))
 }
 
 impl BlockDevice for Queue {

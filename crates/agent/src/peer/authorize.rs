@@ -170,16 +170,19 @@ impl PeerAuthorizer {
                             standing,
                             address: None,
                             has_written: false,
+                            ticket: None,
                         }),
                         PeerRequest::RelayFrom {
                             standing,
                             address,
                             has_written,
+                            ticket,
                             ..
                         } => Some(Relay {
                             standing,
                             address: Some(address),
                             has_written,
+                            ticket,
                         }),
                         _ => None,
                     },
@@ -320,9 +323,14 @@ impl PeerAuthorizer {
                 ref cert_proof,
             } => {
                 (self.check_forwarder(&disk, peer, cert_proof.as_ref())).await?;
-                return Err(PeerResponse::Rivalry(second_writers::answer(
-                    &self.host, &copy, client,
-                )));
+                let later = || PeerResponse::Refused("the copy does not serve just now".into());
+                let answer = second_writers::answer(&self.host, &copy, client);
+                return Err(answer.map_or_else(later, PeerResponse::Rivalry));
+            }
+            PeerRequest::InheritTickets(ref tickets) => {
+                self.check_forwarder(&disk, peer, None).await?;
+                second_writers::inherit_tickets(&self.host, &copy, tickets.clone());
+                return Err(PeerResponse::Done);
             }
             PeerRequest::InheritWriter(ref client) => {
                 self.check_forwarder(&disk, peer, None).await?;

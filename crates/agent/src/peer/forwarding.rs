@@ -174,6 +174,10 @@ impl<D: BlockDevice> BlockDevice for PacedReads<D> {
         self.device.execute(request).await
     }
 
+    fn note_goodbye(&self) {
+        self.device.note_goodbye();
+    }
+
     fn hang_up(&self) {
         self.hung_up.cancel();
         self.device.hang_up();

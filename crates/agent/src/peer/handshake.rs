@@ -16,7 +16,7 @@ use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
     Attachments, BackupId, ClientAddress, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch,
-    Gaps, HostName, PlainClient, Position, Rivalry, Stamp, Stamps,
+    Gaps, HostName, PlainClient, Position, Rivalry, Stamp, Stamps, Ticket, Tickets,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
@@ -192,6 +192,8 @@ pub enum PeerRequest {
         address: ClientAddress,
         /// Whether any owner has taken a write on that connection.
         has_written: bool,
+        /// The ticket of the writes that have waited for another address.
+        ticket: Option<Ticket>,
     },
     /// A host wants to know what keeps a client of a plain export from writing.
     Rivalry {
@@ -202,6 +204,8 @@ pub enum PeerRequest {
     },
     /// The source of a handoff names the client that writes through the plain exports.
     InheritWriter(PlainClient),
+    /// The source of a handoff has closed its gate, and passes on the tickets of the writes that wait.
+    InheritTickets(Tickets),
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -519,6 +523,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | InheritStamps { .. }
         | PeerRequest::Rivalry { .. }
         | InheritWriter(_)
+        | InheritTickets(_)
         | RetiredIsGuestRunning
         | RetiredBoot
         | RetiredHasHypervisor => false,

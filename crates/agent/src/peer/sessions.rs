@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use tidewater_ownership::{ClientAddress, PlainClient};
+use tidewater_ownership::{ClientAddress, PlainClient, Ticket};
 use tidewater_transport::{Connection, Identity};
 
 use crate::copy::{LocalCopy, LocalRole};
@@ -22,6 +22,7 @@ pub(super) struct Relay {
     /// It is not sent until the cluster's upgrade is finished.
     pub address: Option<ClientAddress>,
     pub has_written: bool,
+    pub ticket: Option<Ticket>,
 }
 
 /// Serves `session` until its connection ends, a later session revokes it, the copy serves no more,
@@ -78,6 +79,7 @@ pub(super) async fn forward(
     if let Some(Relay {
         address: Some(address),
         has_written,
+        ticket,
         ..
     }) = relay
     {
@@ -86,6 +88,7 @@ pub(super) async fn forward(
         let seat = Seat::of_relay(
             Arc::clone(group),
             PlainClient { address, through },
+            ticket,
             Arc::clone(&socket),
         );
         if has_written {

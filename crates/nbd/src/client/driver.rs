@@ -41,6 +41,20 @@ struct InFlight {
 }
 
 impl Call {
+    pub(super) fn goodbye(reply_sender: ReplySender) -> Self {
+        Self {
+            command: Command {
+                flags: 0,
+                kind: command::DISCONNECT,
+                cookie: 0,
+                offset: 0,
+                length: 0,
+            },
+            payload: Bytes::new(),
+            reply_sender,
+        }
+    }
+
     /// Translates a request into an NBD command. Only a request that the protocol cannot carry is
     /// refused here. The server checks everything else.
     pub(super) fn new(request: Request, reply_sender: ReplySender) -> Result<Self, Error> {

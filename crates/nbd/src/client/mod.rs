@@ -100,6 +100,13 @@ impl Client {
         }
     }
 
+    /// Tells the server that the client leaves in order, and waits until it has closed the connection.
+    pub async fn say_goodbye(&self) {
+        let (reply_sender, _unanswered) = oneshot::channel();
+        self.calls.send(Call::goodbye(reply_sender)).await.ok();
+        self.disconnected().await;
+    }
+
     /// Waits until the connection is lost. This is noticed even while no request is in flight.
     pub async fn disconnected(&self) {
         self.calls.closed().await;

@@ -4,6 +4,8 @@
     unowned    The disk has moved since the first client's last write. That client writes again, and the owner's agent is killed, and
                starts with no controller, so it still names its old epoch. The first client goes. The waiting write must fail.
     returns    The first client goes, and is back with a write while the waiting one is on its way to the owner. That one must fail.
+    visits     The same, but the first client has gone again before the waiting write arrives. That one must fail.
+    vanishes   The first client is idle, and its machine vanishes, while an agent forwards for it. The write must land within half a minute.
     migration  The first client is a migration's source, whose agent forwards for it, and it goes in order. The write must land promptly.
     move       The same source goes, and the disk is handed over at once. The write must land, since the source has not written again.
     late-exit  The same, but the source goes only after the handoff."""
@@ -32,7 +34,7 @@ def expect_failure(ended):
     verdict((ended, found) != (False, 3), f'the waiting write has ended with {ended}, and the disk has {found} and not 3', 'the waiting write has failed')
 
 if {'move', 'late-exit'} & set(sys.argv): move = tw('move start db --to c --hold')['id']; await_('the move', lambda: 'ready' in run('move list --json').said)
-first, second = client(1, 'a' if 'returns' in sys.argv else 'b'), client(2, 'c')
+first, second = client(1, 'a' if {'returns', 'visits'} & set(sys.argv) else 'b'), client(2, 'c')
 first.pwrite(block(1), 0); first.flush()
 if 'unowned' in sys.argv: tw('move start db --to b --wait')
 waiting = second.aio_pwrite(block(2), 0)
@@ -54,6 +56,16 @@ if 'returns' in sys.argv:
     first.shutdown(); await_('the write to be sent again', lambda: 'packets 0 ' not in sh('nft list ruleset').said)
     first = client(1, 'a'); first.pwrite(block(3), 0); sh('nft delete table ip t')
     ended = outcome(5); first.shutdown(); expect_failure(outcome(30) if ended is None else ended)
+
+if 'visits' in sys.argv:
+    sh('nft "add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c tcp dport 7501 meta length > 4000 counter drop"')
+    first.shutdown(); await_('the write to be sent again', lambda: 'packets 0 ' not in sh('nft list ruleset').said)
+    first = client(1, 'a'); first.pwrite(block(3), 0); first.flush(); first.shutdown(); sh('nft delete table ip t')
+    expect_failure(outcome(30))
+
+if 'vanishes' in sys.argv:
+    sh('nft "add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c ip saddr 10.9.0.1 drop; add rule ip t c ip daddr 10.9.0.1 drop"')
+    ended = outcome(30); verdict(ended is not True, f'the write behind a client that has vanished has ended with {ended}', 'it has landed')
 
 if 'late-exit' in sys.argv: tw(f'move complete {move}'); await_('the handoff', lambda: show('db')['epoch'] > 1)
 first.shutdown(); left = time.monotonic()

@@ -243,7 +243,6 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
         let volume = Arc::clone(&copy.volume);
         unblock(move || volume.unreadable().retry(volume.image())).await;
     }
-    second_writers::await_waiters(copy).await;
     check_registry(copy).await?;
     let checked_at = Instant::now();
     let own_probe = check_guests(copy, attempt).await?;
@@ -304,6 +303,7 @@ async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, Ha
             .map_or(Duration::ZERO, |at| at.elapsed()),
     );
     newcomers::hand_over(copy, attempt.from, outgoing_move.to.clone());
+    second_writers::hand_over_tickets(copy, &outgoing_move.to).await;
     let sent = (outgoing_move.mirror).send_cutover(attempt, move_stats, others);
     let (seed, answer) = sent.map_err(command_failed)?;
     if let Some(seed) = seed {
