@@ -27,7 +27,8 @@ The first design counted writes, and compared the count before the write was sen
 A wait begins with the owner's first answer. A write that is held up before that cannot be told from one that was made later.
 
 A second client's first request makes the first client's agent [open a new session](newcomers.md). So a place that ended with its session would be free at just the wrong moment, and it is kept for 3 s instead.
-An agent whose client has gone says goodbye on the session, which ends the place at once. A place that a handoff has passed on is kept for its 3 s even so.
+An agent whose client has gone says goodbye on the session, which ends the place at once. A place that a handoff has passed on is kept for its time even so.
+That time began anew at each handoff at first, and a write then waited for 40 s while the disk was handed to and fro. Only what is left of it is passed on now.
 A handoff's destination is told of the writer before the gate closes. Without that, the model finds two writers in three steps.
 
 This replaces no older mechanism. Stamps and the order of connections keep a dead client's write from a successor at the same address, which this rule lets in.

@@ -112,12 +112,14 @@ struct Place {
     connections: usize,
     /// The place is kept until then, even with no connection. For one that is inherited, that is set by the first look.
     kept_until: Option<Instant>,
+    /// For how long after that look.
+    inherited: Duration,
 }
 
 impl PlainWriter {
     fn place(&mut self, now: Instant) -> Option<&mut Place> {
         (self.place).take_if(|it| {
-            *it.kept_until.get_or_insert(now + WRITER_LINGER) <= now && it.connections == 0
+            *it.kept_until.get_or_insert(now + it.inherited) <= now && it.connections == 0
         });
         self.place.as_mut()
     }
@@ -127,6 +129,7 @@ impl PlainWriter {
             client,
             connections: 0,
             kept_until,
+            inherited: Duration::ZERO,
         }
     }
 
@@ -160,13 +163,25 @@ impl PlainWriter {
         }
     }
 
-    /// Keeps a place for the writer that a handoff's source has.
-    pub fn inherit(&mut self, client: PlainClient) {
-        match &mut self.place {
-            Some(place) if place.client.address == client.address => place.kept_until = None,
-            Some(place) if place.connections > 0 => {}
-            _ => self.place = Some(Self::vacant_place(client, None)),
-        }
+    /// The writer that a handoff's destination must keep a place for, and for how long. A place that only lingers gets no
+    /// more time, or handoffs in quick succession would keep it for ever.
+    pub fn bequeath(&mut self, now: Instant) -> Option<(PlainClient, Duration)> {
+        let place = self.place(now)?;
+        let until = place.kept_until.filter(|_| place.connections == 0);
+        Some((
+            place.client.clone(),
+            until.map_or(WRITER_LINGER, |it| it - now),
+        ))
+    }
+
+    /// Takes what [`Self::bequeath`] has returned.
+    pub fn inherit(&mut self, client: PlainClient, time: Duration) {
+        let place = match &mut self.place {
+            Some(place) if place.client.address == client.address => place,
+            Some(place) if place.connections > 0 => return,
+            vacant => vacant.insert(Self::vacant_place(client, None)),
+        };
+        (place.kept_until, place.inherited) = (None, time.min(WRITER_LINGER));
     }
 
     /// Voids the tickets, unless this host has seen or inherited all that has happened before `period`.

@@ -143,10 +143,12 @@ impl World {
     /// Ends the epoch, and lets `winner` have the next.
     fn hand_over(&mut self, is_slow: bool, winner: usize) {
         let (source, to) = (&mut self.hosts[self.owner], 1 - self.owner);
-        let writer = source.writer(self.now).map(|(client, _)| client.clone());
+        let writer = source.bequeath(self.now);
         let tickets = source.end(self.period, self.now);
-        if let Some(writer) = writer.filter(|_| self.omitted != Some(Omitted::InheritedPlace)) {
-            self.hosts[to].inherit(writer);
+        if let Some((writer, time)) =
+            writer.filter(|_| self.omitted != Some(Omitted::InheritedPlace))
+        {
+            self.hosts[to].inherit(writer, time);
         }
         match tickets.filter(|_| self.omitted != Some(Omitted::InheritedTickets)) {
             Some(tickets) if is_slow => {
@@ -279,4 +281,19 @@ fn a_destination_that_lacks_the_tickets_fails_a_write_that_nobody_has_overtaken(
 #[test]
 fn a_write_that_travels_without_its_ticket_lands_late() {
     expect_failure(Omitted::TicketWithTheWrite, "a write has landed late");
+}
+
+#[test]
+fn handoffs_in_quick_succession_do_not_keep_the_place_of_a_client_that_has_gone() {
+    let (mut host, mut now) = (PlainWriter::default(), Instant::now());
+    assert!(host.join(&name(0), now));
+    host.leave(true, now);
+    for _ in 0..3 {
+        let (writer, time) = host.bequeath(now).expect("it lingers");
+        host = PlainWriter::default();
+        host.inherit(writer, time);
+        assert!(!host.join(&name(1), now));
+        now += WRITER_LINGER / 3;
+    }
+    assert!(host.join(&name(1), now));
 }

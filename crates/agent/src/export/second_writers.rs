@@ -230,11 +230,9 @@ fn answer_from(group: &Group, copy: &LocalCopy, client: &PlainClient) -> Option<
 
 /// Has a handoff's destination keep the writer's place. Without that, another address may be first to reach it.
 pub(crate) async fn hand_over(copy: &LocalCopy, to: &CopyLocation) {
-    let writer =
-        |group: &Arc<Group>| Some(group.writers.lock().rule.writer(Instant::now())?.0.clone());
-    let client = copy.plain_group.get().and_then(writer);
-    if let Some(client) = client {
-        tell(copy, to, PeerRequest::InheritWriter(client)).await;
+    let writer = |group: &Arc<Group>| group.writers.lock().rule.bequeath(Instant::now());
+    if let Some((client, time)) = copy.plain_group.get().and_then(writer) {
+        tell(copy, to, PeerRequest::InheritWriter(client, time)).await;
     }
 }
 
@@ -261,8 +259,8 @@ async fn tell(copy: &LocalCopy, to: &CopyLocation, request: PeerRequest) {
 }
 
 /// Takes what [`hand_over`] has sent.
-pub(crate) fn inherit(host: &Host, copy: &LocalCopy, client: PlainClient) {
-    plain_group(host, copy).writers.lock().rule.inherit(client);
+pub(crate) fn inherit(host: &Host, copy: &LocalCopy, client: PlainClient, time: Duration) {
+    (plain_group(host, copy).writers.lock().rule).inherit(client, time);
 }
 
 /// Takes what [`hand_over_tickets`] has sent.

@@ -332,9 +332,9 @@ impl PeerAuthorizer {
                 second_writers::inherit_tickets(&self.host, &copy, tickets.clone());
                 return Err(PeerResponse::Done);
             }
-            PeerRequest::InheritWriter(ref client) => {
+            PeerRequest::InheritWriter(ref client, time) => {
                 self.check_forwarder(&disk, peer, None).await?;
-                second_writers::inherit(&self.host, &copy, client.clone());
+                second_writers::inherit(&self.host, &copy, client.clone(), time);
                 return Err(PeerResponse::Done);
             }
             PeerRequest::Template(ref name) => {

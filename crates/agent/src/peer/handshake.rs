@@ -202,8 +202,8 @@ pub enum PeerRequest {
         /// Proof of its certificate. A host with no part in the disk needs it.
         cert_proof: Option<ClientCertProof>,
     },
-    /// The source of a handoff names the client that writes through the plain exports.
-    InheritWriter(PlainClient),
+    /// The source of a handoff names the client that writes through the plain exports, and says for how long to keep its place.
+    InheritWriter(PlainClient, Duration),
     /// The source of a handoff has closed its gate, and passes on the tickets of the writes that wait.
     InheritTickets(Tickets),
 }
@@ -522,7 +522,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | PeerRequest::Stamp { .. }
         | InheritStamps { .. }
         | PeerRequest::Rivalry { .. }
-        | InheritWriter(_)
+        | InheritWriter(..)
         | InheritTickets(_)
         | RetiredIsGuestRunning
         | RetiredBoot
