@@ -68,7 +68,7 @@ enum Benchmark {
     Handoff(handoff::Options),
     /// What it takes to return a disk to a host that still has its stale copy
     TripBack(trip::Options),
-    /// Return an evacuation after 2% of its data has changed, and check every byte
+    /// Return an evacuation after 2% of its data has changed, or hand disks to their standbys, and check every byte
     Return(returning::Options),
     /// What a crash at 90% of a move costs
     Recovery(recovery::Options),

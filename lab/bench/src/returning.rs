@@ -1,171 +1,334 @@
-//! The return of an evacuation, after a small share of its data has changed.
+//! The moves that copy next to nothing: a return after a small share of the data has changed, and a handoff to standbys.
+//!
+//! Both are bound by drives and not by the link, so each run first times a plain read of its disks.
 
-use std::ops::Range;
+use std::{ops::Range, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
-use serde_json::Value;
-use tidewater_rig::{Cluster, Evacuation, Role, StandbyState};
+use tidewater_rig::{Builder, Cli, Cluster, Evacuation, MoveState, StandbyState};
 
 use crate::{
-    content::Content,
-    guest::{Guest, Job, Record},
+    direct,
+    drives::{Activity, Drive},
+    guest::{Guest, Record},
+    ledger::Ledger,
     limits,
     report::{Figures, Report},
     setup::{Imported, Product, Setup, with_cluster},
-    units::{highest, lowest, mib, now, sleep, whole},
+    units::{GIB, highest, lowest, now, sleep},
+    workload::{DiskPlan, Workload},
 };
 
 const HOME: &str = "home";
-const OTHERS: [&str; 3] = ["away-0", "away-1", "away-2"];
+/// The directory that images are imported from, on each of the home's drives but its first.
+const IMPORTS: &str = "import";
+/// How long guests are measured before a handoff to standbys.
+const BASELINE_SECONDS: f64 = 2.0;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
-    #[arg(long, default_value_t = 8)]
-    disks: u64,
-    /// The size of each disk, which is full of incompressible data
-    #[arg(long, default_value_t = 512.0)]
-    size_mib: f64,
-    /// What each host can send, and what the evacuated host can receive
-    #[arg(long, default_value_t = 1000)]
-    link_mbit: u64,
-    /// How much of each disk its guest writes before the return, in uniform random 4 KiB writes
+    /// A file such as lab/workloads/return-dense.json. Its source has its drives, and each destination has one
+    workload: PathBuf,
+    /// How much of the data the guests write before the return. They go on during it
     #[arg(long, default_value_t = 2.0)]
     changed_percent: f64,
-    /// How long that takes. The guests go on at the same rate during the return
-    #[arg(long, default_value_t = 8.0)]
-    away_seconds: f64,
-    /// Give each disk an asynchronous standby on one of the other hosts
+    /// Time the evacuation up to its last handoff, in place of the return. The disks must have standbys
     #[arg(long)]
-    protected: bool,
-    /// Give each host a drive of this size in memory
-    #[arg(long)]
-    device_gib: Option<f64>,
+    leaving: bool,
+    /// Prepare that evacuation first
+    #[arg(long, requires = "leaving")]
+    prepared: bool,
+}
+
+/// One run.
+struct Trial<'a> {
+    cluster: &'a Cluster,
+    product: &'a Product,
+    plan: &'a [DiskPlan],
+    disks: Vec<Imported<'a>>,
+    /// The home's drives, and those of the other hosts.
+    drives: [&'a [Drive]; 2],
+    goodput: f64,
+    /// How long a plain reader needs for all the data on the home's drives.
+    read_seconds: f64,
+}
+
+/// Running totals of all hosts.
+struct Totals {
+    at: f64,
+    drives: [Activity; 2],
+    sent_bytes: u64,
+    cpu_seconds: f64,
 }
 
 pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
-    let content = |seed| Content::full(setup.scaled_mib(options.size_mib), seed);
-    let contents = Vec::from_iter((0..options.disks).map(content));
-    let goodput = limits::goodput(&setup.dir, options.link_mbit)?;
+    let workload = Workload::read(&options.workload)?;
+    ensure!(workload.sources == 1, "only one host may be evacuated");
+    let plan = workload.plan(setup)?;
+    let goodput = limits::goodput(&setup.dir, workload.link_mbit)?;
+    let (own, others) = (workload.drives_per_host(), workload.destinations);
+    let size_gib = (workload.device_gib).ok_or(anyhow::anyhow!("the workload has no drives"))?;
+    // The others need room only for their shares, and for new standbys.
+    let shares = 1 + usize::from(plan.iter().any(|disk| disk.standby));
+    let others_gib = 0.5 + size_gib * (shares * own) as f64 / others as f64;
+    let (own_drives, others_drives) = (
+        setup.drives(own, size_gib)?,
+        setup.new_drives(others, others_gib)?,
+    );
     for product in setup.products()? {
-        let drives = match options.device_gib {
-            Some(gib) => setup.drives(4, gib)?.emptied(4)?,
-            None => &[],
-        };
-        let hosts = Vec::from_iter([HOME].into_iter().chain(OTHERS));
-        let builder = product.on_drives(options.link_mbit, &hosts, drives);
+        let drives = [own_drives.emptied(own)?, others_drives.emptied(others)?];
+        let builder = hosts(&product, &workload, drives)?;
         let figures = with_cluster(builder, |cluster| {
-            let disks = import(cluster, options, &contents)?;
-            leave_and_return(cluster, &product, options, disks, goodput)
+            let disks = import(cluster, &workload, &plan, drives[0])?;
+            let trial = Trial {
+                read_seconds: time_plain_read(&plan, &disks)?,
+                cluster,
+                product: &product,
+                plan: &plan,
+                disks,
+                drives,
+                goodput,
+            };
+            match options.leaving {
+                true => trial.leave(options),
+                false => trial.leave_and_return(options),
+            }
         })?;
         report.add(&product.label, figures);
     }
     Ok(())
 }
 
+fn other_hosts(workload: &Workload) -> Vec<String> {
+    Vec::from_iter((0..workload.destinations).map(|number| format!("away-{number}")))
+}
+
+fn hosts(product: &Product, workload: &Workload, [own, others]: [&[Drive]; 2]) -> Result<Builder> {
+    let mut builder = product.on_drives(workload.link_mbit, &other_hosts(workload), others);
+    builder = builder.host(HOME, "rack-0").drive(HOME, own[0].directory());
+    for drive in &own[1..] {
+        for (flag, name) in [("--drive", "copies"), ("--allow-import", IMPORTS)] {
+            let directory = drive.directory().join(name);
+            std::fs::create_dir(&directory)?;
+            builder = builder.args(HOME, &[flag, &directory.to_string_lossy()]);
+        }
+    }
+    Ok(builder)
+}
+
 fn import<'a>(
     cluster: &'a Cluster,
-    options: &Options,
-    contents: &[Content],
+    workload: &Workload,
+    plan: &[DiskPlan],
+    drives: &[Drive],
 ) -> Result<Vec<Imported<'a>>> {
-    let home = cluster.node(HOME).place();
-    cluster.network().limit_ingress(home, options.link_mbit)?;
-    let mut disks = Vec::new();
-    for (content, other) in contents.iter().zip(OTHERS.iter().cycle()) {
-        let disk = Imported::new(cluster, &format!("disk-{}", content.seed), HOME, content)?;
-        if options.protected {
-            cluster.cli().standby_add(&disk.name, &["--to", other])?;
-            (cluster.cli()).wait_for_standby(&disk.name, StandbyState::Current)?;
-        }
-        disks.push(disk);
+    let home = cluster.node(HOME);
+    (cluster.network()).limit_ingress(home.place(), workload.ingress_mbit())?;
+    let import = |disk: &DiskPlan| {
+        let directory = match disk.drive {
+            0 => home.import_dir(),
+            drive => drives[drive].directory().join(IMPORTS),
+        };
+        Imported::through(&directory, cluster, &disk.name, home, &disk.content, &[])
+    };
+    let disks = plan.iter().map(import).collect::<Result<Vec<_>>>()?;
+    disks.iter().try_for_each(Imported::await_checksums)?;
+    let protected = || plan.iter().filter(|disk| disk.standby);
+    for (disk, host) in protected().zip(other_hosts(workload).iter().cycle()) {
+        cluster.cli().standby_add(&disk.name, &["--to", host])?;
+    }
+    for disk in protected() {
+        (cluster.cli()).wait_for_standby(&disk.name, StandbyState::Current)?;
     }
     Ok(disks)
 }
 
-fn leave_and_return<'a>(
-    cluster: &'a Cluster,
-    product: &Product,
-    options: &Options,
-    mut disks: Vec<Imported<'a>>,
-    goodput: f64,
-) -> Result<Figures> {
-    let patient = (cluster.cli()).with_timeout(std::time::Duration::from_hours(1));
-    let evacuation = patient.evacuate(&["--host", HOME, "--wait"])?;
-    cluster.node(HOME).kill();
-    let mut guests = Vec::new();
-    let rate =
-        disks[0].content.size_bytes as f64 * options.changed_percent / 100.0 / options.away_seconds;
-    let job = Job::new("randwrite", "4k", 8).with("rate", whole(rate));
-    for disk in &mut disks {
-        disk.host = cluster.node(&cluster.cli().disk(&disk.name)?.owner);
-        let at = disk.following(product.guests)?;
-        guests.push(Guest::recorded(
-            cluster.sandbox(),
-            &at,
-            &job,
-            &disk.content,
-        )?);
-    }
-    let left = now();
-    cluster.node(HOME).start()?;
-    cluster.wait_until_up()?;
-    sleep((left + options.away_seconds - now()).max(0.0));
-
-    let read_before = read_bytes(cluster)?;
-    let ordered = now();
-    let returned: Evacuation = patient.json(&["evacuation", "return", &evacuation.id, "--wait"])?;
-    let ended = now();
-    let read_bytes = read_bytes(cluster)? - read_before;
-
-    guests.iter_mut().try_for_each(Guest::stop)?;
-    let records = guests.into_iter().map(Guest::finish);
-    let records = records.collect::<Result<Vec<_>>>()?;
-    for (disk, record) in disks.iter().zip(&records) {
-        let shown: Value = cluster.cli().json(&["disk", "show", &disk.name])?;
-        ensure!(shown["owner"] == HOME, "it has not returned: {shown}");
-        record.ensure_no_error()?;
-        // A protected disk's last writes may still be staged.
-        if options.protected {
-            cluster.cli().run(&["disk", "verify", &disk.name])?;
+/// Reads all the data, with every drive at work at once.
+fn time_plain_read(plan: &[DiskPlan], disks: &[Imported]) -> Result<f64> {
+    use std::os::unix::fs::FileExt;
+    let paths = Vec::from_iter(disks.iter().map(|disk| &disk.path));
+    let drives = plan.iter().map(|disk| disk.drive + 1).max().unwrap_or(0);
+    let began = now();
+    direct::in_parallel(0..drives, |drive| {
+        for (disk, path) in plan.iter().zip(&paths).filter(|(it, _)| it.drive == drive) {
+            let file = direct::open(path)?;
+            let read = |offset, buffer: &mut [u8]| Ok(file.read_exact_at(buffer, offset)?);
+            direct::for_each_piece(&disk.content.ranges, read)?;
         }
-        record.ledger.check(&disk.content, &disk.owners_image()?)?;
-    }
-
-    let data_bytes = disks.iter().map(|disk| disk.content.allocated_bytes());
-    let data_bytes = data_bytes.sum::<u64>() as f64;
-    let mut figures = Figures::default();
-    figures.cost("time_s", ended - ordered);
-    figures.cost("wire_limit_s", data_bytes / goodput);
-    figures.cost("over_wire_limit", (ended - ordered) * goodput / data_bytes);
-    figures.cost("read_over_data", read_bytes as f64 / data_bytes);
-    let written = records.iter().map(|it| it.timeline.bytes(&(0.0..ordered)));
-    figures.merit(
-        "changed_over_data",
-        written.sum::<u64>() as f64 / data_bytes,
-    );
-    let sent = returned.moves.iter().map(|job| job.bytes_sent);
-    figures.cost("moves_sent_mib", mib(sent.sum()));
-    report_guests(&records, rate, &(ordered..ended), &mut figures);
-    for (name, moves) in [
-        ("leaving", &evacuation.moves),
-        ("returning", &returned.moves),
-    ] {
-        let longest = highest(moves.iter().filter_map(|job| job.pause_ms));
-        figures.cost(format!("handoff_{name}_longest_ms"), longest);
-    }
-    Ok(figures)
+        Ok(())
+    })?;
+    Ok(now() - began)
 }
 
-/// Reports the worst guest's share of the `rate` that it asks for, and the longest stall.
-fn report_guests(records: &[Record], rate: f64, during: &Range<f64>, figures: &mut Figures) {
+impl Trial<'_> {
+    fn leave_and_return(mut self, options: &Options) -> Result<Figures> {
+        let cluster = self.cluster;
+        let evacuation = self.patient().evacuate(&["--host", HOME, "--wait"])?;
+        cluster.node(HOME).stop()?;
+        for disk in &mut self.disks {
+            disk.host = cluster.node(&cluster.cli().disk(&disk.name)?.owner);
+        }
+        let guests = self.start_guests()?;
+        let left = now();
+        cluster.node(HOME).start()?;
+        cluster.wait_until_up()?;
+        let jobs = self.plan.iter().filter_map(|disk| disk.guest.as_ref());
+        let rate: f64 = jobs.filter(|job| job.writes()).map(|job| job.rate()).sum();
+        ensure!(rate > 0.0, "the guests that write must have rates");
+        let away_seconds = self.data_bytes() * options.changed_percent / 100.0 / rate;
+        sleep((left + away_seconds - now()).max(0.0));
+
+        let before = self.totals()?;
+        let order = ["evacuation", "return", &evacuation.id, "--wait"];
+        let returned: Evacuation = self.patient().json(&order)?;
+        let mut figures = self.finish(&returned, guests, left, &before)?;
+        for disk in &self.disks {
+            let shown = cluster.cli().disk(&disk.name)?;
+            ensure!(shown.owner == HOME, "it has not returned: {shown:?}");
+        }
+        for (name, moves) in [("leaving", evacuation.moves), ("returning", returned.moves)] {
+            let longest = highest(moves.iter().filter_map(|job| job.pause_ms));
+            figures.cost(format!("handoff_{name}_longest_ms"), longest);
+        }
+        Ok(figures)
+    }
+
+    fn leave(self, options: &Options) -> Result<Figures> {
+        let cli = self.patient();
+        ensure!(
+            self.plan.iter().all(|it| it.standby),
+            "a disk has no standby"
+        );
+        let guests = self.start_guests()?;
+        let began = now();
+        sleep(BASELINE_SECONDS);
+        let prepare = || cli.evacuate(&["--host", HOME, "--prepare", "--wait"]);
+        let prepared = options.prepared.then(prepare).transpose()?;
+        let before = self.totals()?;
+        let evacuation: Evacuation = match prepared {
+            Some(prepared) => cli.json(&["evacuation", "start", &prepared.id])?,
+            None => cli.evacuate(&["--host", HOME])?,
+        };
+        let moves = loop {
+            let moves = cli.moves()?;
+            let completed = moves.iter().filter(|it| it.state == MoveState::Completed);
+            if completed.count() == self.disks.len() {
+                break moves;
+            }
+            ensure!(now() < before.at + 3600.0, "not all have left: {moves:?}");
+            self.cluster.ensure_no_crash()?;
+        };
+        let mut figures = self.finish(&evacuation, guests, began, &before)?;
+        let longest = highest(moves.iter().filter_map(|job| job.pause_ms));
+        figures.cost("handoff_leaving_longest_ms", longest);
+        Ok(figures)
+    }
+
+    fn patient(&self) -> Cli {
+        self.cluster.cli().with_timeout(Duration::from_hours(1))
+    }
+
+    fn data_bytes(&self) -> f64 {
+        let bytes = self.plan.iter().map(|disk| disk.content.allocated_bytes());
+        bytes.sum::<u64>() as f64
+    }
+
+    fn start_guests(&self) -> Result<Vec<Option<Guest>>> {
+        let start = |(plan, disk): (&DiskPlan, &Imported)| {
+            let at = disk.following(self.product.guests)?;
+            let start = |job| Guest::recorded(self.cluster.sandbox(), &at, job, &disk.content);
+            plan.guest.as_ref().map(start).transpose()
+        };
+        self.plan.iter().zip(&self.disks).map(start).collect()
+    }
+
+    fn totals(&self) -> Result<Totals> {
+        let (mut sent_bytes, mut cpu_seconds) = (0, 0.0);
+        for node in self.cluster.nodes() {
+            sent_bytes += node.place().traffic()?.sent_bytes;
+            cpu_seconds += node.usage()?.cpu.as_secs_f64();
+        }
+        Ok(Totals {
+            drives: [Activity::of(self.drives[0])?, Activity::of(self.drives[1])?],
+            sent_bytes,
+            cpu_seconds,
+            at: now(),
+        })
+    }
+
+    /// Reports on the time since `before`, and checks every byte. The `guests` have run since they `began`. The
+    /// counts include any new standbys that the `evacuation` has seeded by now.
+    fn finish(
+        &self,
+        evacuation: &Evacuation,
+        mut guests: Vec<Option<Guest>>,
+        began: f64,
+        before: &Totals,
+    ) -> Result<Figures> {
+        let during = before.at..now();
+        let after = self.totals()?;
+        (self.patient()).run(&["evacuation", "show", &evacuation.id, "--wait"])?;
+        guests.iter_mut().flatten().try_for_each(Guest::stop)?;
+        let records = guests
+            .into_iter()
+            .map(|it| it.map(Guest::finish).transpose());
+        let records = records.collect::<Result<Vec<_>>>()?;
+        for ((plan, disk), record) in self.plan.iter().zip(&self.disks).zip(&records) {
+            record.iter().try_for_each(Record::ensure_no_error)?;
+            // A protected disk's last writes may still be staged.
+            if plan.standby {
+                (self.cluster.cli()).wait_for_standby(&disk.name, StandbyState::Current)?;
+                self.cluster.cli().disk_verify(&disk.name)?;
+            }
+            let untouched = Ledger::default();
+            let ledger = record.as_ref().map_or(&untouched, |it| &it.ledger);
+            ledger.check(&disk.content, &disk.owners_image()?)?;
+        }
+
+        let (seconds, data_bytes) = (during.end - during.start, self.data_bytes());
+        let mut figures = Figures::default();
+        figures.cost("time_s", seconds);
+        figures.cost("wire_limit_s", data_bytes / self.goodput);
+        figures.cost("over_wire_limit", seconds * self.goodput / data_bytes);
+        figures.cost("plain_read_s", self.read_seconds);
+        figures.cost("over_plain_read", seconds / self.read_seconds);
+        for (index, hosts) in [HOME, "others"].into_iter().enumerate() {
+            let done = after.drives[index].since(before.drives[index]);
+            for (what, bytes) in [("read", done.read_bytes), ("written", done.written_bytes)] {
+                figures.cost(
+                    format!("{hosts}_{what}_over_data"),
+                    bytes as f64 / data_bytes,
+                );
+            }
+            figures.cost(format!("{hosts}_syncs"), done.syncs as f64);
+        }
+        let sent_bytes = after.sent_bytes - before.sent_bytes;
+        figures.cost("wire_over_data", sent_bytes as f64 / data_bytes);
+        let cpu_seconds = after.cpu_seconds - before.cpu_seconds;
+        figures.cost("cpu_s_per_gib", cpu_seconds * GIB as f64 / data_bytes);
+        let records = Vec::from_iter(records.iter().flatten());
+        let writes = records
+            .iter()
+            .flat_map(|it| it.timeline.writes(&(0.0..before.at)).collect::<Vec<_>>());
+        figures.merit(
+            "changed_over_data",
+            writes.map(|it| it as f64).sum::<f64>() / data_bytes,
+        );
+        report_guests(&records, &(began..before.at), &during, &mut figures);
+        Ok(figures)
+    }
+}
+
+/// Reports the worst guest's share of the rate that it had `before`, and the longest stall.
+fn report_guests(
+    records: &[&Record],
+    before: &Range<f64>,
+    during: &Range<f64>,
+    figures: &mut Figures,
+) {
     let timelines = || records.iter().map(|record| &record.timeline);
-    let shares = timelines().map(|timeline| timeline.bytes_per_second(during) / rate);
+    let shares = timelines().map(|it| it.bytes_per_second(during) / it.bytes_per_second(before));
     figures.merit("guest_share", lowest(shares));
     let stalls = timelines().map(|timeline| timeline.longest_stall_seconds(during));
     figures.cost("stall_ms", highest(stalls) * 1e3);
-}
-
-/// What all agents together have read from storage.
-fn read_bytes(cluster: &Cluster) -> Result<u64> {
-    let agents = cluster.with_role(Role::Agent);
-    agents.map(|it| Ok(it.usage()?.storage_read_bytes)).sum()
 }

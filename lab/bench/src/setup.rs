@@ -139,11 +139,15 @@ impl Setup {
         if let Some(drives) = self.drives.get() {
             return Ok(drives);
         }
+        let drives = self.new_drives(count, size_gib)?;
+        Ok(self.drives.get_or_init(|| drives))
+    }
+
+    pub(crate) fn new_drives(&self, count: usize, size_gib: f64) -> Result<Drives> {
         // The journal and an agent's own files do not shrink with the disks.
         let overhead_mib = whole((1.0 - self.scale).max(0.0) * 512.0);
         let size_bytes = (self.scaled_mib(size_gib * 1024.0) + overhead_mib) * MIB;
-        let drives = Drives::create(&self.dir, count, size_bytes, self.make)?;
-        Ok(self.drives.get_or_init(|| drives))
+        Drives::create(&self.dir, count, size_bytes, self.make)
     }
 
     pub(crate) fn scaled_mib(&self, mib: f64) -> u64 {
