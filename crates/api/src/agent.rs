@@ -952,6 +952,13 @@ pub enum HostTask {
     GuestStats(DiskId),
     /// Reads this copy's image, and returns the size of the blocks that are not zeroes.
     CountData(CopyId),
+    /// For the owner: find out whether the standby is fit to take over. The result is like that of [`HostTask::Verify`].
+    Audit {
+        /// The disk.
+        disk: DiskId,
+        /// Whether to give up as soon as the owner's drive seems to hang.
+        is_hurried: bool,
+    },
 }
 
 /// The part of a disk's scrub that one task covers.

@@ -100,6 +100,9 @@ impl Version {
     /// The first version in which a disk's record has its guest's last stop, and what that guest relies on.
     pub const GUEST_MEMORY: Self = Self(12);
 
+    /// The first version in which a copy is audited before it takes over.
+    pub const AUDITS: Self = Self(12);
+
     /// The first version in which a host can be asked how much of an image is not zeroes.
     pub const COUNTED_DATA: Self = Self(12);
 

@@ -55,6 +55,7 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::Verify(disk) => {
             verify(&host, disk, VerifyMode::Count, withdrawal(&host, id)).await
         }
+        HostTask::Audit { disk, is_hurried } => audit(&host, id, disk, is_hurried).await,
         HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair, pending()).await,
         HostTask::Scrub(disk, slice) => scrub(&host, id, disk, slice).await,
         HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
@@ -103,6 +104,22 @@ async fn verify(
     called_off: impl Future<Output = ()>,
 ) -> Result<Verified, HostTaskError> {
     Ok(copy::verify(&*owner(host, disk)?, mode, called_off).await?)
+}
+
+async fn audit(
+    host: &Host,
+    id: u64,
+    disk: DiskId,
+    is_hurried: bool,
+) -> Result<Verified, HostTaskError> {
+    let owner = owner(host, disk)?;
+    let called_off = async {
+        tokio::select! {
+            () = withdrawal(host, id) => {}
+            () = owner.until_writes_hang(), if is_hurried => {}
+        }
+    };
+    Ok(copy::verify(&owner, VerifyMode::Count, called_off).await?)
 }
 
 async fn scrub(

@@ -24,6 +24,10 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a verification waits for the blocks that it has left out, before it calls itself incomplete. It is a judgement.
 const LEFT_OUT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// An operator's promotion does not wait for a comparison with an owner whose drive has kept a write waiting this long.
+/// A drive is reported as hung only much later. It is a judgement.
+const HUNG_AFTER: Duration = Duration::from_secs(2);
+
 /// Why the copies of a disk could not be compared. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum VerifyError {
@@ -353,5 +357,15 @@ fn report(replica: &CopyLocation, comparison: tidewater_mirror::Comparison) -> C
         bytes_compared: comparison.bytes_compared,
         bytes_different: comparison.bytes_different,
         is_incomplete: false,
+    }
+}
+
+impl LocalCopy {
+    /// Waits until this owner's drive has kept a staged write waiting for [`HUNG_AFTER`]. No comparison advances meanwhile.
+    pub(crate) async fn until_writes_hang(&self) {
+        let waited = || Some(self.volume.tracker()?.applied_until().elapsed());
+        while let Some(left) = HUNG_AFTER.checked_sub(waited().unwrap_or_default()) {
+            sleep(left).await;
+        }
     }
 }

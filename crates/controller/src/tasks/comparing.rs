@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tidewater_api::agent::HostTask;
 use tidewater_cluster::store::RegistryUpdate;
 use tidewater_ownership::{DiskId, HostName, MoveId};
 use tidewater_policy::moves::comparison;
@@ -121,7 +120,7 @@ impl Comparer<'_> {
                 let count = running.entry(known.owner.clone()).or_default();
                 if *count < COMPARISONS_PER_OWNER_MAX {
                     *count += 1;
-                    let task = HostTask::Verify(known.disk);
+                    let task = (self.controller).read(|it| comparison::task(it, known.disk, false));
                     known.task = HostTaskHandle::new(self.controller, &known.owner, task);
                 }
             }

@@ -409,7 +409,7 @@ impl State {
     fn result_of(&self, task: &HostTask) -> Verified {
         let records = self.orders.records.iter();
         let verified =
-            records.filter(|it| matches!(task, HostTask::Verify(disk) if *disk == it.id));
+            records.filter(|it| matches!(task, HostTask::Verify(disk) | HostTask::Audit { disk, .. } if *disk == it.id));
         let compared = verified
             .flat_map(DiskRecord::standby_locations)
             .map(|at| Comparison {

@@ -8,8 +8,9 @@ use tidewater_api::agent::{HostTask, Verified};
 use tidewater_api::{Verification, VerifyOptions};
 use tidewater_cluster::fleet::HEARING_SECONDS;
 use tidewater_cluster::{ApiError, ApiResult, Cluster, owner_flaw};
-use tidewater_ownership::{Change, CopyLocation, Difference, DiskName};
+use tidewater_ownership::{Change, CopyLocation, Difference, DiskId, DiskName};
 use tidewater_policy::facts::standbys::is_limping;
+use tidewater_policy::moves::comparison;
 use tidewater_policy::{checks, disks, standbys};
 
 use crate::controller::{Caller, Controller};
@@ -61,12 +62,13 @@ async fn verify_and_repair(
             .all(|replica| record.differs(replica.copy)))
     };
     if !repair || !controller.read_current(is_stored).await? {
-        let verification = verify(controller, caller.clone(), disk.clone(), false).await?;
+        let verification =
+            verify(controller, caller.clone(), disk.clone(), HostTask::Verify).await?;
         if !repair || verification.equal {
             return Ok(verification);
         }
     }
-    verify(controller, caller, disk, true).await
+    verify(controller, caller, disk, HostTask::Repair).await
 }
 
 /// Compares the standby with an owner that serves and has no known flaw, before an operator's promotion. That is
@@ -89,7 +91,8 @@ pub(in crate::http) async fn compare_before_promotion(
     let shared = (caller.request).map(|id| (id, disk.clone(), false));
     let shared = shared.map(|request| controller.verifications.result_of(request));
     let shared = shared.unwrap_or_default();
-    let work = || verify(controller, caller.clone(), disk.clone(), false);
+    let task = |id| controller.read(|cluster| comparison::task(cluster, id, true));
+    let work = || verify(controller, caller.clone(), disk.clone(), task);
     let data_bytes = controller.read(|cluster| {
         let owner = cluster.copy_report(&cluster.catalog.named(disk)?.owner)?;
         Some(owner.allocated_bytes)
@@ -114,18 +117,15 @@ async fn verify(
     controller: &Controller,
     caller: Caller,
     disk: DiskName,
-    repair: bool,
+    task: impl FnOnce(DiskId) -> HostTask,
 ) -> ApiResult<Verification> {
     let before = controller
         .read_current(|cluster| cluster.record(&disk).map(|record| record.value.clone()))
         .await?;
     let (id, owner, epoch) = (before.id, before.owner.clone(), before.epoch);
     let refuse = |why: &str| ApiError::conflict(format!("cannot verify {disk}: {why}"));
-    let task = if repair {
-        HostTask::Repair(id)
-    } else {
-        HostTask::Verify(id)
-    };
+    let task = task(id);
+    let repair = matches!(task, HostTask::Repair(_));
     let host_task = HostTaskHandle::new(controller, &owner.host, task)
         .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
     let outcome = controller.until(|cluster| {
