@@ -21,11 +21,13 @@
 pub mod clock;
 mod failure;
 pub mod fleet;
-pub mod reading;
+mod shared;
 pub mod store;
+pub mod turns;
 mod view;
 
 pub use failure::{ApiError, ApiResult};
+pub use shared::{Shared, Table};
 pub use view::{
     ANSWER_SECONDS, Cluster, FORGOTTEN_SECONDS, Flaw, Overcommit, Policy, Soundness, State,
     disputes, drive_problem, find_drive, flaws, has_drives, has_found_no_copy, hung_drive,

@@ -35,11 +35,11 @@ use crate::agenda::Agenda;
 use crate::config::Config;
 use crate::followers::{Followers, StrandedHosts};
 use crate::inbox::Inbox;
+use crate::live_state::LiveState;
 use crate::order_watchers::{OrderWatchers, Subscription};
 use crate::relay::Relay;
 use crate::request_locks::RequestLocks;
 use crate::shared_check::SharedCheck;
-use crate::state_lock::StateLock;
 use crate::store::{COMMITS_AT_ONCE, Store};
 use crate::verifications::Verifications;
 
@@ -52,7 +52,7 @@ const SETTLE_SECONDS: f64 = UP_SECONDS + 2.0;
 /// How often a waiting request polls the soft state, which changes too often for notifications. The
 /// value is a judgement: it adds no delay that an operator would notice.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-/// The shortest time between two polls. Without it, every waiting request would take the lock after
+/// The shortest time between two polls. Without it, every waiting request would look after
 /// every transaction.
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(1);
 /// That time is added once more for this many requests that are polling, so that all together poll no
@@ -65,8 +65,7 @@ pub(crate) const CONFLICTS_MAX: usize = 32;
 
 /// One controller process: its configuration, its connection to the registry, and its [`State`].
 ///
-/// The state's lock is never held across an `.await`. Holders must be brief, because every report
-/// waits for them.
+/// A change of the state is never held open across an `.await`, and must be brief, because every report waits for it.
 #[derive(Debug)]
 pub(crate) struct Controller {
     pub config: Config,
@@ -79,7 +78,7 @@ pub(crate) struct Controller {
     pub relay: Relay,
     /// The checks of [`Controller::catch_up_together`].
     pub catch_ups: SharedCheck<ApiResult<()>>,
-    pub state: StateLock,
+    pub state: LiveState,
     /// The revision of the registry that the catalog has reached. It is `None` before the first
     /// load, and from when the store has started cold until the catalog has been loaded again.
     pub cached_revision: watch::Sender<Option<Revision>>,
@@ -225,7 +224,7 @@ impl Controller {
             relay: Relay::new(&security),
             catch_ups: SharedCheck::new(),
             rebalancing: tokio::sync::Mutex::default(),
-            state: StateLock::new(state),
+            state: LiveState::new(state),
             config,
             security,
             address,
@@ -269,7 +268,7 @@ impl Controller {
             ));
         }
         self.reach(head).await?;
-        let generation = self.read_briefly(|cluster| cluster.catalog.generation.clone());
+        let generation = self.read(|cluster| cluster.catalog.generation.clone());
         self.expect_run(&generation.map(|current| current.value).unwrap_or_default())
             .await
     }
@@ -333,7 +332,7 @@ impl Controller {
             // The answer has the very figures that are then stored. In a large evacuation, a later look
             // would find that further moves have ended.
             let (answer, unstored) =
-                self.read(|cluster| (look(cluster), moves::finalize_stats(cluster, only)));
+                self.scan(|cluster| (look(cluster), moves::finalize_stats(cluster, only)));
             let stored = self.store.commit_all(unstored, "controller").await?;
             self.reach(stored.latest).await?;
             if stored.conflicts == 0 {
@@ -369,12 +368,12 @@ impl Controller {
         caller: &Caller,
         decision: impl Fn(&Cluster) -> ApiResult<(RegistryUpdate, T)>,
     ) -> ApiResult<T> {
-        let requested_at = Some(self.read_briefly(|cluster| cluster.fleet.stamp()));
+        let requested_at = Some(self.read(|cluster| cluster.fleet.stamp()));
         let (began, mut conflicts, mut turn) = (Instant::now(), 0, None);
         while conflicts < CONFLICTS_MAX {
             self.catch_up().await?;
             let (mark, (mut update, outcome)) = {
-                let state = self.state.read();
+                let state = self.state.view();
                 let cluster = Cluster {
                     requested_at,
                     ..state.current()
@@ -598,7 +597,7 @@ impl Controller {
             Ok(record) if standbys::awaits_successor(cluster, record) => None,
             found => Some(found.map(|record| views::disk(cluster, record))),
         };
-        match self.read_briefly(show) {
+        match self.read(show) {
             Some(shown) => shown,
             None => self.until(show).await,
         }
@@ -606,7 +605,7 @@ impl Controller {
 
     /// Finds out whether this process was paused, before the hosts' silence is held against them.
     pub(crate) fn notice_pause(&self) {
-        if !self.read_briefly(|cluster| cluster.fleet.has_long_listened()) {
+        if !self.read(|cluster| cluster.fleet.has_long_listened()) {
             self.state.write().fleet.notice_pause();
         }
     }
@@ -614,9 +613,7 @@ impl Controller {
     /// Waits until `are_in` holds, or until this leader has listened for long enough that every
     /// host which is up must have reported.
     async fn await_reports(&self, mut are_in: impl FnMut(&Cluster) -> bool) {
-        // This is nearly always true. Checking it first avoids the write lock below, which would
-        // have to wait for every other reader.
-        if self.read_briefly(|cluster| cluster.fleet.has_long_listened()) {
+        if self.read(|cluster| cluster.fleet.has_long_listened()) {
             return;
         }
         self.state.write().fleet.notice_pause();

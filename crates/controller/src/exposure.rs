@@ -69,7 +69,7 @@ fn find(cluster: &Cluster, members: &[Inspection]) -> Firing {
     if let Some(message) = of_registry(members) {
         found.about_host(AlertKind::RegistryUnhealthy, None, message);
     }
-    for (host, status) in &cluster.fleet.libvirt {
+    for (host, status) in cluster.fleet.libvirt.iter() {
         if let Some(why) = status
             .report
             .unencrypted

@@ -1,11 +1,8 @@
 //! The queue of hosts' reports. HTTP handlers add to it, and `tasks::ingest` applies what is
 //! waiting.
 
-use std::collections::HashMap;
-
 use parking_lot::Mutex;
 use tidewater_api::agent::{Receipt, Report};
-use tidewater_cluster::fleet::Preview;
 use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_ownership::HostName;
 use tokio::sync::{Notify, oneshot};
@@ -18,8 +15,6 @@ const WAITING_MAX: usize = 32_768;
 #[derive(Debug, Default)]
 pub(crate) struct Inbox {
     pub waiting: Mutex<Vec<WaitingReport>>,
-    /// A little of each host's latest report, which the next check of the alerts takes.
-    pub previews: Mutex<HashMap<HostName, Preview>>,
     /// Wakes the ingest task.
     pub arrived: Notify,
 }
@@ -44,8 +39,6 @@ pub(crate) enum IngestResult {
 impl Inbox {
     /// Queues a report, and waits until the ingest task has dealt with it.
     pub(crate) async fn submit(&self, host: &HostName, report: Report) -> ApiResult<IngestResult> {
-        let preview = Preview::of(&report);
-        self.previews.lock().insert(host.clone(), preview);
         let (sender, result) = oneshot::channel();
         {
             let mut waiting = self.waiting.lock();

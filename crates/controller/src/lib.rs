@@ -10,7 +10,7 @@
 //! Several controllers can share one registry. All of them serve requests, and the elected *leader*
 //! also receives the hosts' reports and runs the background tasks.
 //!
-//! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
+//! - `live_state` keeps the state, and gives each reader a view of it. `controller` commits decisions.
 //! - `store` reads and writes the registry.
 //! - `http` acts on request.
 //! - `tasks` has the background loops. Those of the `reconciler` and of each `rollout` have folders of their own.
@@ -24,6 +24,7 @@ mod host_tasks;
 mod http;
 mod inbox;
 mod libvirt;
+mod live_state;
 mod order_watchers;
 mod postdated;
 mod reading;
@@ -34,7 +35,6 @@ mod request_locks;
 mod rollout;
 mod shared_check;
 mod signals;
-mod state_lock;
 mod store;
 mod tasks;
 mod verifications;

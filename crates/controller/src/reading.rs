@@ -1,39 +1,22 @@
-//! The ways to read a controller's state, which keep a large fleet's scans from delaying one another
-//! and the requests about single disks. `journal/scale.md` has the measurements.
+//! The ways to read a controller's state, and to make sure that it is current.
 
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::{Entry, Generation, HEAD, NameEntry};
 use tidewater_cluster::{ApiResult, Cluster};
 use tidewater_ownership::{DiskName, DiskRecord};
 
 use crate::controller::Controller;
-use crate::state_lock::lengthy;
-
-impl Reader for Controller {
-    fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
-        Controller::read(self, look)
-    }
-
-    fn read_briefly<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
-        Controller::read_briefly(self, look)
-    }
-
-    fn lengthy<T>(&self, items: usize, work: impl FnOnce() -> T) -> T {
-        lengthy(items, work)
-    }
-}
+use crate::live_state::lengthy;
 
 impl Controller {
-    /// Calls `look` with the cluster as this controller knows it now, under the read lock. The
+    /// Calls `look` with the cluster as this controller knows it now. The
     /// catalog may be slightly behind the registry.
-    #[track_caller]
     pub(crate) fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
-        look(&self.state.read().current())
+        look(&self.state.view().current())
     }
 
-    /// See [`Reader::read_briefly`].
-    pub(crate) fn read_briefly<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
-        look(&self.state.read_briefly().current())
+    /// Like [`Controller::read`], for a look at much of the fleet. Other tasks carry on without this thread meanwhile.
+    pub(crate) fn scan<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
+        self.read(|it| lengthy(it.catalog.hosts.len() + it.catalog.disks.len(), || look(it)))
     }
 
     /// Like [`Controller::catch_up`], but all who call during one check share the next. After an
@@ -46,7 +29,7 @@ impl Controller {
     /// already has that disk as the registry does, this does not wait for changes to other disks.
     pub(crate) async fn catch_up_with_disk(&self, name: &DiskName) -> ApiResult<()> {
         let known = *self.cached_revision.borrow();
-        let cached = self.read_briefly(|Cluster { catalog, .. }| {
+        let cached = self.read(|Cluster { catalog, .. }| {
             let generation = catalog.generation.clone()?;
             let record = catalog.named(name)?;
             let versions = [

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use tidewater_api::{EvacuationState, Rebalancing};
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::{Producer, Wish};
 use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_policy::intents;
@@ -16,7 +15,7 @@ use crate::reconciler::planning;
 /// Makes a plan on a thread of its own, since a large fleet's takes long.
 async fn make_plan(controller: &Arc<Controller>) -> ApiResult<Plan> {
     let controller = Arc::clone(controller);
-    let made = spawn_blocking(move || Plan::make(&controller));
+    let made = spawn_blocking(move || controller.read(Plan::make));
     made.await.map_err(ApiError::unavailable)
 }
 
@@ -39,7 +38,7 @@ pub(crate) async fn start(
         return show(controller, &id).await;
     }
     let plan = make_plan(controller).await?;
-    let planned = view::planned(controller, &plan);
+    let planned = controller.scan(|cluster| view::planned(cluster, &plan));
     if is_dry_run {
         return Ok(planned);
     }
@@ -64,7 +63,7 @@ pub(crate) async fn start(
 /// crash leaves only some.
 async fn store(controller: &Controller, caller: &Caller, plan: &Plan) -> ApiResult<Option<String>> {
     let (puts, mut updates) = (Vec::from_iter(plan.puts()), Vec::new());
-    controller.read_in_slices(&puts, |cluster, puts| {
+    controller.scan(|cluster| {
         updates.extend(puts.iter().map(|put| {
             let intent = intents::new_intent(
                 cluster,

@@ -23,7 +23,7 @@ pub fn shown_period(now: Seconds) -> u64 {
 }
 
 /// A host says nothing about a period in which it was idle, so this also keeps what its silence can be trusted for.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Activities {
     latest: VecDeque<Activity>,
     /// The periods that the host has reported on without a gap. The range ends with the one that was under way.

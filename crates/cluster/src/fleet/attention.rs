@@ -3,8 +3,7 @@
 //! Nearly every report says that all is as it was. That is decided once, as the report arrives.
 //! `journal/controller-cost.md` has the reasons and the figures.
 
-use std::collections::BTreeSet;
-
+use imbl::OrdSet;
 use tidewater_api::agent::{CopyReport, Report, StandbyReport};
 use tidewater_ownership::HostName;
 
@@ -18,16 +17,16 @@ pub const ROUTINE_LAG_SECONDS: Seconds = 1.5;
 pub const OVERDUE_SECONDS: Seconds = 2.5;
 
 /// See the module's documentation.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Attention {
     /// Each registered host, after the [`date`] of its last report.
-    by_date: BTreeSet<(Option<u64>, HostName)>,
+    by_date: OrdSet<(Option<u64>, HostName)>,
     /// The hosts that have a troubled copy, or whose reports lack one of their drives.
-    pub troubled: BTreeSet<HostName>,
+    pub troubled: OrdSet<HostName>,
     /// The hosts that the next check of the alerts must look at.
-    pub for_alerts: BTreeSet<HostName>,
+    pub for_alerts: OrdSet<HostName>,
     /// The hosts that may need another share of their racks' uplinks.
-    pub for_grants: BTreeSet<HostName>,
+    pub for_grants: OrdSet<HostName>,
     /// Rises whenever some host's addresses may have changed.
     pub address_changes: u64,
 }
@@ -243,7 +242,10 @@ mod tests {
             let host = format!("h{}", random.u8(..6));
             let (mut report, is_known) = (
                 routine(state, number),
-                state.catalog.hosts.contains_key(&host.parse().unwrap()),
+                state
+                    .catalog
+                    .hosts
+                    .contains_key(&host.parse::<HostName>().unwrap()),
             );
             match random.u8(..20) {
                 0 => state.fleet = state.fleet.renewed(&state.catalog, &state.catalog),

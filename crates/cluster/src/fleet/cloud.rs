@@ -16,7 +16,7 @@ use crate::view::Cluster;
 const BRIDGE_UP_SECONDS: Seconds = 60.0;
 
 /// The sum of the bridge's reports to this leader.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Cloud {
     pub hosts: HashMap<String, NovaHost>,
     /// For each closed host, the boot that its agent was in when its nova-compute's latest heartbeat arrived.
@@ -37,9 +37,11 @@ impl Fleet {
     /// outlasts a request, so a question that is repeated keeps its time until it has had its answer.
     pub fn ask_nova(&mut self, host: &HostName) -> Seconds {
         let now = self.now();
-        let questions = &mut self.cloud.questions;
+        let Cloud {
+            questions, hosts, ..
+        } = &mut *self.cloud;
         questions.retain(|_, (_, repeated)| now - *repeated < UP_SECONDS);
-        if !self.cloud.hosts.contains_key(host.as_str()) {
+        if !hosts.contains_key(host.as_str()) {
             return now;
         }
         let (began, repeated) = questions.entry(host.clone()).or_insert((now, now));

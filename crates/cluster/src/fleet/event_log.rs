@@ -1,8 +1,10 @@
 //! The leader's memory of the latest events, which clients follow with a cursor, and of those that it has yet
 //! to store.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use imbl::{HashMap, Vector};
 use tidewater_api::{Alert, Event, EventKind, Events};
 use tidewater_ownership::HostName;
 
@@ -22,16 +24,16 @@ const MESSAGE_CHARS_MAX: usize = 1000;
 
 /// The latest events, oldest first. A cursor is the log's id and the index of the next event to
 /// read.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct EventLog {
     /// A random number that tells this log's cursors from those of another leader.
     id: u64,
     /// How many events have been dropped from the front, which is the index of the first that is
     /// left.
     dropped: usize,
-    events: VecDeque<Event>,
+    events: Vector<Arc<Event>>,
     /// The events that are to be stored, oldest first.
-    unstored: VecDeque<Event>,
+    unstored: Vector<Arc<Event>>,
     /// What was last said of each host. A new leader says it all again, and that is not stored.
     conditions: HashMap<Option<HostName>, String>,
 }
@@ -52,8 +54,8 @@ impl EventLog {
         let mut log = Self {
             id,
             dropped: 0,
-            events: VecDeque::new(),
-            unstored: VecDeque::new(),
+            events: Vector::new(),
+            unstored: Vector::new(),
             conditions: HashMap::new(),
         };
         for event in catalog.log.during(..) {
@@ -79,20 +81,23 @@ impl EventLog {
             self.events.pop_front();
             self.dropped += 1;
         }
-        self.events.push_back(event);
+        self.events.push_back(event.into());
     }
 
     /// Queues `event` to be stored, if it is news. A queue that is full ends with an event that says so.
     fn keep(&mut self, new: &Event) {
         if self.unstored.len() == UNSTORED_MAX {
             let message = "events came faster than they are stored, so some are missing here";
-            (self.unstored).push_back(event(EventKind::Alert, "missed", message.to_owned()));
+            (self.unstored).push_back(event(EventKind::Alert, "missed", message.to_owned()).into());
         } else if self.unstored.len() < UNSTORED_MAX && self.note_condition(new) {
             let message = new.message.chars().take(MESSAGE_CHARS_MAX).collect();
-            self.unstored.push_back(Event {
-                message,
-                ..new.clone()
-            });
+            self.unstored.push_back(
+                Event {
+                    message,
+                    ..new.clone()
+                }
+                .into(),
+            );
         }
     }
 
@@ -106,12 +111,15 @@ impl EventLog {
     }
 
     pub fn unstored(&self) -> impl DoubleEndedIterator<Item = &Event> {
-        self.unstored.iter()
+        self.unstored.iter().map(Arc::as_ref)
     }
 
     /// The events that no later leader will know of.
     pub fn fleeting(&self) -> impl DoubleEndedIterator<Item = &Event> {
-        self.events.iter().filter(|event| is_fleeting(event))
+        self.events
+            .iter()
+            .map(Arc::as_ref)
+            .filter(|event| is_fleeting(event))
     }
 
     /// The oldest events that are to be stored.
@@ -128,7 +136,7 @@ impl EventLog {
     /// Notes that a [`EventLog::next_batch`] is in the registry.
     pub fn note_stored(&mut self, batch: &[Event]) {
         for event in batch {
-            if self.unstored.front() == Some(event) {
+            if self.unstored().next() == Some(event) {
                 self.unstored.pop_front();
             }
         }
@@ -151,11 +159,8 @@ impl EventLog {
             cursor.strip_prefix(&prefix)?.parse().ok()
         });
         let start = wanted.unwrap_or(0).clamp(self.dropped, end);
-        let events = self
-            .events
-            .range(start - self.dropped..)
-            .take(EVENTS_PER_ANSWER);
-        let events: Vec<_> = events.cloned().collect();
+        let places = (start..end).take(EVENTS_PER_ANSWER);
+        let events = Vec::from_iter(places.map(|it| Event::clone(&self.events[it - self.dropped])));
         let cursor = format!("{prefix}{}", start + events.len());
         Events {
             events,

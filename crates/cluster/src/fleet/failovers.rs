@@ -1,7 +1,9 @@
 //! The leader's soft state about the failovers of hosts.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_api::agent::{CasRequest, CasResponse};
 use tidewater_ownership::{DiskId, HostName};
 use tidewater_registry::Revision;
@@ -10,7 +12,7 @@ use tokio::sync::oneshot;
 use super::host_status::Seconds;
 
 /// When this leader learnt of each order, and whether it is holding automatic failovers back.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Failovers {
     /// For each host, the id of its latest order, and when this leader first saw that order. Only a
     /// report that was made after that moment shows that a host is still alive.
@@ -20,7 +22,7 @@ pub struct Failovers {
     /// When too many hosts were last silent.
     pub held_back_at: Seconds,
     /// The latest request of each standby that waits for the other standbys of its VM.
-    pub requests: HashMap<DiskId, WaitingRequest>,
+    pub requests: Arc<Mutex<HashMap<DiskId, WaitingRequest>>>,
 }
 
 /// A standby's request for its disk, which would have won by itself. To its agent, it is a request that is

@@ -32,12 +32,10 @@ pub const HEARING_SECONDS: Seconds = 1.5;
 pub const FRESH_SECONDS: Seconds = 3.0;
 
 /// What a host has last reported. The fields without a comment are those of its [`Report`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct HostStatus {
     /// When the report arrived.
     pub received: Seconds,
-    /// When it arrived, or a later one that has yet to be applied.
-    pub(super) alive_at: Seconds,
     /// The report was made no earlier than this, however long it was delayed on its way. The bound
     /// comes from the leader's timestamp that the report echoes, so the first report to a leader
     /// has none.
@@ -168,7 +166,6 @@ impl HostStatus {
         });
         Self {
             received,
-            alive_at: received,
             measured,
             undated_since: measured
                 .is_none()

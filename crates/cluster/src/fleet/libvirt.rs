@@ -1,6 +1,5 @@
 //! What the hosts' libvirt services have reported.
 
-use parking_lot::Mutex;
 use tidewater_api::libvirt::{Report, TaskId, TaskState};
 use tidewater_ownership::HostName;
 
@@ -12,44 +11,42 @@ use super::host_status::Seconds;
 pub const LIBVIRT_UP_SECONDS: Seconds = 10.0;
 
 /// The latest report of one host's libvirt service.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct LibvirtStatus {
     pub report: Report,
     /// When the report first arrived.
     pub since: Seconds,
-    /// When the report last arrived. Most reports repeat the one before, and this lock lets them be
-    /// noted without the write lock on the whole state.
-    received: Mutex<Seconds>,
+    /// When the report last arrived. Most reports repeat the one before.
+    received: Seconds,
 }
 
 impl LibvirtStatus {
     pub fn new(report: Report, now: Seconds) -> Self {
-        let received = Mutex::new(now);
         Self {
             report,
             since: now,
-            received,
+            received: now,
         }
     }
 
     /// Notes that `report` has arrived, unless it has news. Returns whether that was all there was to do.
-    pub fn absorb(&self, report: &Report, now: Seconds) -> bool {
+    pub fn absorb(&mut self, report: &Report, now: Seconds) -> bool {
         let known = &self.report;
         let is_old = report.incarnation == known.incarnation && report.number <= known.number;
         if is_old {
-            *self.received.lock() = now;
+            self.received = now;
         }
         is_old
     }
 
     /// Whether the service has reported recently.
     pub fn is_heard(&self, now: Seconds) -> bool {
-        now - *self.received.lock() < LIBVIRT_UP_SECONDS
+        now - self.received < LIBVIRT_UP_SECONDS
     }
 
     /// Whether a report has arrived at `moment` or later.
     pub fn is_heard_since(&self, moment: Seconds) -> bool {
-        *self.received.lock() >= moment
+        self.received >= moment
     }
 
     /// The result of a task that has ended.
@@ -75,7 +72,9 @@ impl Fleet {
     pub fn set_libvirt(&mut self, host: &HostName, status: Option<LibvirtStatus>) -> bool {
         let old = self.libvirt.remove(host).map(|it| it.report.prerequisites);
         let new = status.as_ref().map(|it| it.report.prerequisites.clone());
-        self.libvirt.extend(status.map(|it| (host.clone(), it)));
+        if let Some(status) = status {
+            self.libvirt.insert(host.clone(), status);
+        }
         (self.prerequisites).replace(&old.unwrap_or_default(), &new.unwrap_or_default())
     }
 }

@@ -19,17 +19,17 @@ mod libvirt;
 mod obstacles;
 mod pace;
 mod prerequisites;
-mod previews;
 mod roll_calls;
 mod rollouts;
 mod shortage;
 mod silences;
 mod volumes;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use imbl::{HashMap, OrdSet};
 use jiff::SignedDuration;
 use tidewater_api::agent::{
     CopyReport, CopyState, HANDOFFS_MAX, HostTask, LagBound, MonotonicTimestamp, Phase, Report,
@@ -57,7 +57,6 @@ pub use self::lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, ReportedPosition};
 pub use self::libvirt::{LIBVIRT_UP_SECONDS, LibvirtStatus};
 pub use self::obstacles::Stalls;
 use self::pace::Pace;
-pub use self::previews::Preview;
 use self::roll_calls::RollCalls;
 pub use self::roll_calls::{OpenRollCall, RollCallSubject, has_failed_to_open};
 pub use self::rollouts::{Forecast, Hindrance, Inspection, Outlook};
@@ -65,6 +64,7 @@ pub use self::shortage::{figures, shortage};
 pub use self::silences::{SilentGroup, SilentGroups};
 pub use self::volumes::CINDER_UP_SECONDS;
 use crate::clock;
+use crate::shared::{Shared, Table};
 use crate::store::{Catalog, Ending};
 
 /// How many reasons for failed creations are kept for the requests that wait for them. The value
@@ -83,7 +83,7 @@ const SMALL_FLEET_HOSTS: usize = 64;
 const GATHERING_SECONDS_MAX: Seconds = 60.0;
 
 /// One run of an agent that could not register.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct RefusedAgent {
     pub boot: u64,
     pub incarnation: u64,
@@ -96,7 +96,7 @@ pub struct RefusedAgent {
 /// [`Fleet::apply_report`] feeds it the hosts' reports, and [`Fleet::follow`] the changes to disk
 /// records. It is replaced when leadership changes or the catalog is reloaded. A report counts only
 /// for the copies and moves that the records put on its host, so a host cannot speak for another.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Fleet {
     /// A random id of this fleet's monotonic clock, which tells its timestamps from another
     /// leader's.
@@ -117,7 +117,7 @@ pub struct Fleet {
     pub generation_since: Seconds,
     /// When a host last proved an upgrade or a revocation that the registry lacked.
     pub reminded_at: Seconds,
-    pub hosts: HashMap<HostName, HostStatus>,
+    pub hosts: Table<HostName, HostStatus>,
     /// How many hosts have sent this leader a report that it could date, and when the last of them first did.
     first_dated: (usize, Seconds),
     /// When each host was registered whose first report has yet to be applied.
@@ -128,11 +128,11 @@ pub struct Fleet {
     /// The guests that an owner has reported since their own host's last report, which lacks them.
     unreported_guests: HashMap<HostName, BTreeSet<DiskName>>,
     pub roll_calls: RollCalls,
-    pub failovers: Failovers,
-    pub health: Judge,
+    pub failovers: Shared<Failovers>,
+    pub health: Shared<Judge>,
     /// When a move to each host was last found to lag.
     lagged_at: HashMap<HostName, Seconds>,
-    pub control_plane: control_plane::ControlPlane,
+    pub control_plane: Shared<control_plane::ControlPlane>,
     pub power_off_questions: HashMap<HostName, crate::store::PowerOffQuestion>,
     /// The latest inspection of each host that a rollout has had out.
     pub inspections: HashMap<HostName, rollouts::Inspection>,
@@ -141,7 +141,7 @@ pub struct Fleet {
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
     pub progress: HashMap<MoveId, MoveProgress>,
     /// The moves that may have been queued since their last events.
-    pub newly_queued: Vec<MoveId>,
+    pub newly_queued: OrdSet<MoveId>,
     /// The lag of each standby.
     pub lags: HashMap<CopyId, Lag>,
     /// The id of the return for which this leader has seen each standby being seeded.
@@ -155,44 +155,44 @@ pub struct Fleet {
     /// The highest durable position at which this controller knows each copy to have been.
     pub high_water_marks: HashMap<CopyId, Position>,
     /// The disks that may have a standby whose first high-water mark has yet to be stored.
-    pub unmarked: BTreeSet<DiskId>,
+    pub unmarked: OrdSet<DiskId>,
     /// The one-off tasks in each host's orders, by their id.
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
     /// What the bridge has reported of OpenStack's Nova.
-    pub cloud: cloud::Cloud,
+    pub cloud: Shared<cloud::Cloud>,
     /// What each host's libvirt service has last reported.
-    pub libvirt: HashMap<HostName, LibvirtStatus>,
+    pub libvirt: Table<HostName, LibvirtStatus>,
     /// What the domains in those reports need of their destinations.
-    pub prerequisites: prerequisites::Prerequisites,
+    pub prerequisites: Shared<prerequisites::Prerequisites>,
     /// For each host, the agent that was last refused that name.
     pub refused: HashMap<HostName, RefusedAgent>,
     /// The tasks for those services that requests are waiting for.
     pub libvirt_tasks: HashMap<HostName, BTreeMap<TaskId, Task>>,
     /// The latest disks that were deleted because they could not be created, with the reasons.
-    creation_failures: VecDeque<(DiskId, String)>,
+    creation_failures: Shared<VecDeque<(DiskId, String)>>,
 
     /// Each host's share of its rack's uplink, in bytes per second.
     pub grants: HashMap<HostName, u64>,
     /// Why the planner leaves a disk where it is.
-    pub waiting: HashMap<DiskId, tidewater_planner::Wait>,
-    pub obstacles: obstacles::Obstacles,
+    pub waiting: Shared<std::collections::HashMap<DiskId, tidewater_planner::Wait>>,
+    pub obstacles: Shared<obstacles::Obstacles>,
     /// The disks that need a new standby, and have not been given one yet.
     pub unprotected: HashMap<DiskId, Unprotected>,
     /// Why it leaves a VM's machine where it is.
-    pub waiting_machines: HashMap<String, String>,
+    pub waiting_machines: Shared<std::collections::HashMap<String, String>>,
     /// The alerts that are firing.
-    pub alerts: BTreeMap<AlertKey, Alert>,
+    pub alerts: Shared<BTreeMap<AlertKey, Alert>>,
     /// Those of them that began before this leader was listening, and that it has yet to judge.
-    pub unchecked_alerts: BTreeSet<AlertKey>,
+    pub unchecked_alerts: Shared<BTreeSet<AlertKey>>,
     /// The hosts for which those of the kind `hosts_silent` stand.
-    pub silent_groups: SilentGroups,
+    pub silent_groups: Shared<SilentGroups>,
     /// What is wrong with the store, once this leader has found that out.
     pub registry_troubles: Option<Vec<String>>,
     /// Whether the last push to each Alertmanager has succeeded.
     pub pushes_succeed: HashMap<url::Url, bool>,
     pub events: EventLog,
     /// The hosts whose last event says that they are up.
-    pub announced_up: BTreeSet<HostName>,
+    pub announced_up: OrdSet<HostName>,
 }
 
 /// Identifies an alert. The kind comes first, so a sorted list has causes before their effects.
@@ -238,7 +238,7 @@ pub struct Unprotected {
 }
 
 /// A one-off task for a host, which a request is waiting for.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct PendingHostTask {
     pub host_task: HostTask,
     /// The result, once the host has reported it.
@@ -301,7 +301,7 @@ impl Fleet {
             hearing: 0.0..0.0,
             generation_since: 0.0,
             reminded_at: 0.0,
-            hosts: HashMap::new(),
+            hosts: Table::default(),
             first_dated: (0, 0.0),
             joining: HashMap::new(),
             attention: attention::Attention::new(catalog),
@@ -310,10 +310,10 @@ impl Fleet {
             guest_hosts: HashMap::new(),
             unreported_guests: HashMap::new(),
             roll_calls: RollCalls::default(),
-            failovers: Failovers::default(),
-            health: Judge::default(),
+            failovers: Shared::default(),
+            health: Shared::default(),
             lagged_at: HashMap::new(),
-            control_plane: Default::default(),
+            control_plane: Shared::default(),
             power_off_questions: HashMap::new(),
             inspections: HashMap::new(),
             rollouts: HashMap::new(),
@@ -325,24 +325,24 @@ impl Fleet {
             seeding_paces: HashMap::new(),
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),
-            cloud: Default::default(),
-            libvirt: HashMap::new(),
-            prerequisites: Default::default(),
+            cloud: Shared::default(),
+            libvirt: Table::default(),
+            prerequisites: Shared::default(),
             refused: HashMap::new(),
             libvirt_tasks: HashMap::new(),
-            creation_failures: VecDeque::new(),
+            creation_failures: Shared::default(),
             grants: HashMap::new(),
-            waiting: HashMap::new(),
-            obstacles: Default::default(),
+            waiting: Shared::default(),
+            obstacles: Shared::default(),
             unprotected: HashMap::new(),
-            waiting_machines: HashMap::new(),
-            alerts: BTreeMap::new(),
-            unchecked_alerts: BTreeSet::new(),
-            silent_groups: SilentGroups::new(),
+            waiting_machines: Shared::default(),
+            alerts: Shared::default(),
+            unchecked_alerts: Shared::default(),
+            silent_groups: Shared::default(),
             registry_troubles: None,
             pushes_succeed: HashMap::new(),
             events: EventLog::new(clock, catalog),
-            announced_up: BTreeSet::new(),
+            announced_up: OrdSet::new(),
         }
     }
 
@@ -352,14 +352,14 @@ impl Fleet {
     pub fn renewed(&self, old: &Catalog, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
         fleet.events.inherit(&self.events, catalog);
-        fleet.alerts = event_log::open_alerts(catalog, &fleet.events);
+        fleet.alerts = event_log::open_alerts(catalog, &fleet.events).into();
         // Before version 11, a leader left its predecessor's alerts open for good. So they end unless they are found again.
         let mut versions = catalog.hosts.values().map(|it| it.protocol_version);
         if catalog.hosts.is_empty() || !versions.all(|it| it.needs_a_stop()) {
-            fleet.unchecked_alerts = fleet.alerts.keys().cloned().collect();
+            *fleet.unchecked_alerts = fleet.alerts.keys().cloned().collect();
         }
-        fleet.control_plane = self.control_plane.unprobed();
-        fleet.health = Judge::new(self.health.patience);
+        fleet.control_plane = self.control_plane.unprobed().into();
+        fleet.health = Judge::new(self.health.patience).into();
         let copies = catalog.disks.values().flat_map(|record| record.copies());
         for (location, _) in copies {
             let stored = old.stored_high_water_marks.get(&location.host);
@@ -368,7 +368,7 @@ impl Fleet {
                 fleet.high_water_marks.insert(location.copy, mark);
             }
         }
-        for (id, progress) in &mut fleet.progress {
+        for (id, progress) in fleet.progress.iter_mut() {
             progress.move_stats = self
                 .progress
                 .get(id)
@@ -429,7 +429,7 @@ impl Fleet {
     /// leader is left out of a host's silence, but does not make that begin again.
     pub fn is_known_down(&self, host: &HostName, now: Seconds) -> bool {
         let status = self.hosts.get(host);
-        let alive_at = (status.map(|it| it.alive_at)).or_else(|| self.joining.get(host).copied());
+        let alive_at = (status.map(|it| it.received)).or_else(|| self.joining.get(host).copied());
         if alive_at.is_some_and(|at| now - at < UP_SECONDS) {
             return false;
         }
@@ -806,8 +806,9 @@ impl Fleet {
     }
 
     fn raise_high_water_mark(&mut self, copy: CopyId, position: Position) {
-        let highest = self.high_water_marks.entry(copy).or_default();
-        *highest = position.max(*highest);
+        if self.high_water_marks.get(&copy) < Some(&position) {
+            self.high_water_marks.insert(copy, position);
+        }
     }
 
     /// Starts and ends the soft state of the copies and the move in a disk record that has changed.

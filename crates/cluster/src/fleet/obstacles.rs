@@ -11,7 +11,7 @@ use super::host_status::Seconds;
 const AVOIDED_SECONDS: Seconds = 600.0;
 
 /// What has kept disks from advancing, as of the last round of planning.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Obstacles {
     /// Why each disk or its standby cannot move, and since when it has had some obstacle in every round.
     pub blocked: HashMap<DiskId, (String, Seconds)>,
@@ -80,7 +80,7 @@ impl Obstacles {
 }
 
 /// What the last look has found.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Stalls {
     /// One message for each order that has stalled.
     pub messages: BTreeMap<String, String>,

@@ -16,7 +16,7 @@ const QUESTION_BYTES_MAX: usize = 20_000;
 type Listed = BTreeMap<PrerequisiteId, Prerequisite>;
 
 /// The prerequisites in the hosts' latest reports.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Prerequisites {
     /// Each prerequisite, and how many hosts have it in their reports.
     all: HashMap<PrerequisiteId, (Prerequisite, usize)>,

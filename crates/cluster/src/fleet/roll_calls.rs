@@ -1,8 +1,7 @@
 //! What the leader remembers in order to hold roll calls: where each disk's copies are, and which
 //! roll calls are open.
 
-use std::collections::{BTreeSet, HashMap};
-
+use imbl::{HashMap, OrdSet};
 use tidewater_api::Waiting;
 use tidewater_api::agent::{CopyReport, CopyState, DELETIONS_MAX, Deletion, RegistryMark};
 use tidewater_ownership::{CopyLocation, DiskId, HostName};
@@ -12,12 +11,12 @@ use super::host_status::{HostStatus, Seconds};
 use crate::store::Catalog;
 
 /// The soft state of all roll calls.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct RollCalls {
     /// Every reported copy, by disk, whether or not a record names it.
     copies: HashMap<DiskId, Vec<CopyLocation>>,
     /// The disks with a reported copy that their records do not account for. Each gets a roll call.
-    pub unaccounted: BTreeSet<DiskId>,
+    pub unaccounted: OrdSet<DiskId>,
     /// The latest state of the registry that any host has seen, since this was last checked.
     pub latest_seen: RegistryMark,
     /// The deletions that the registry has forgotten, each with a host that can prove it and its generation.
@@ -26,7 +25,7 @@ pub struct RollCalls {
 }
 
 /// A roll call that has not settled its disk yet, or whose disk still has no owner that can serve.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct OpenRollCall {
     pub question: RollCallSubject,
     /// Only the reports that were made after this time answer the question.

@@ -25,7 +25,7 @@ pub struct Inspection {
 /// this often.
 const MOMENT_SECONDS: Seconds = 1.0;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Outlook {
     /// When the forecast's seconds begin.
     pub at: Timestamp,
@@ -34,7 +34,7 @@ pub struct Outlook {
 }
 
 /// What keeps a host in one stage.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Hindrance {
     pub why: String,
     /// Since when this leader has seen the host held up there.

@@ -1,11 +1,12 @@
 //! A controller's cached copy of the registry, with indexes so that no event needs a scan of all
 //! disks.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::ops::RangeBounds;
 use std::str::FromStr;
 
+use imbl::{HashMap, OrdMap, OrdSet};
 use jiff::Timestamp;
 use tidewater_api::agent::RegistryMark;
 use tidewater_api::{MoveState, Revocation};
@@ -29,97 +30,98 @@ use super::log::{EventsEntry, Log, OrderEntry};
 use super::machines::{Machines, VmEntry};
 use super::rollouts::{RolloutChange, Rollouts};
 use super::rules::{GroupEntry, Rules, RulesEntry};
+use crate::shared::{Shared, Table};
 
 /// Every entry of the registry, decoded, as of one revision.
 ///
 /// The registry watch feeds each changed key to [`Catalog::apply`], a whole transaction at a time.
 /// Nothing else changes the catalog: a controller's own updates reach it through the watch too.
 /// [`Catalog::index`] always agrees with `disks`, `moves` and `hosts`.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Catalog {
     /// The version of the [`HEAD`] key. The catalog is the registry as it was at that revision.
     pub revision: Revision,
     pub generation: Option<Versioned<Generation>>,
-    pub disks: HashMap<DiskId, Versioned<DiskRecord>>,
-    pub names: BTreeMap<DiskName, Versioned<NameEntry>>,
-    pub tombstones: BTreeMap<DiskId, Versioned<Tombstone>>,
-    pub lost_standbys: BTreeMap<DiskId, Versioned<LostStandby>>,
-    pub scrubs: BTreeMap<DiskId, Versioned<ScrubEntry>>,
-    pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
+    pub disks: Table<DiskId, Versioned<DiskRecord>>,
+    pub names: OrdMap<DiskName, Versioned<NameEntry>>,
+    pub tombstones: OrdMap<DiskId, Versioned<Tombstone>>,
+    pub lost_standbys: OrdMap<DiskId, Versioned<LostStandby>>,
+    pub scrubs: OrdMap<DiskId, Versioned<ScrubEntry>>,
+    pub moves: Table<MoveId, Versioned<MoveEntry>>,
     pub intents: Intents,
     pub homes: Homes,
-    pub failovers: BTreeMap<HostName, Versioned<FailoverEntry>>,
-    pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
-    pub racks: BTreeMap<String, Versioned<RackEntry>>,
-    pub stored_high_water_marks: BTreeMap<HostName, Versioned<HighWaterMarksEntry>>,
-    pub revocations: BTreeMap<String, Versioned<Revocation>>,
-    pub requests: BTreeMap<uuid::Uuid, Versioned<RequestEntry>>,
-    pub waivers: BTreeMap<HostName, Versioned<Waiver>>,
-    pub arrivals: BTreeMap<HostName, Versioned<ArrivalEntry>>,
+    pub failovers: OrdMap<HostName, Versioned<FailoverEntry>>,
+    pub hosts: OrdMap<HostName, Versioned<HostEntry>>,
+    pub racks: OrdMap<String, Versioned<RackEntry>>,
+    pub stored_high_water_marks: OrdMap<HostName, Versioned<HighWaterMarksEntry>>,
+    pub revocations: OrdMap<String, Versioned<Revocation>>,
+    pub requests: OrdMap<uuid::Uuid, Versioned<RequestEntry>>,
+    pub waivers: OrdMap<HostName, Versioned<Waiver>>,
+    pub arrivals: OrdMap<HostName, Versioned<ArrivalEntry>>,
     pub machines: Machines,
     pub rules: Rules,
     pub log: Log,
-    pub rollouts: Rollouts,
+    pub rollouts: Shared<Rollouts>,
     pub index: Index,
     /// Set once an entry has been met that this version must not use. The controller then stops.
     pub incompatible: Option<Incompatible>,
 }
 
 /// Sets of disks and moves that would otherwise take a scan to find.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Index {
-    by_host: HashMap<HostName, BTreeSet<DiskId>>,
-    pub hosts: super::hosts::Hosts,
-    by_generation: HashMap<u64, BTreeSet<DiskId>>,
-    by_vm: BTreeMap<String, BTreeSet<DiskId>>,
+    by_host: HashMap<HostName, OrdSet<DiskId>>,
+    pub hosts: Shared<super::hosts::Hosts>,
+    by_generation: HashMap<u64, OrdSet<DiskId>>,
+    by_vm: OrdMap<String, OrdSet<DiskId>>,
     pub loads: super::loads::Loads,
     /// Disks whose first owner has yet to claim them.
-    pub uninitialized: BTreeSet<DiskId>,
+    pub uninitialized: OrdSet<DiskId>,
     /// Disks with a copy that may be using an imported file in place.
-    pub in_place: BTreeSet<DiskId>,
+    pub in_place: OrdSet<DiskId>,
     /// Deleted disks of which some copy is left.
-    pub deleted: BTreeSet<DiskId>,
+    pub deleted: OrdSet<DiskId>,
     /// Disks with a move, queued or under way.
-    pub moving: BTreeSet<DiskId>,
+    pub moving: OrdSet<DiskId>,
     /// Those whose moves have a stream, because they are admitted or are promotions.
-    pub streaming: BTreeSet<DiskId>,
+    pub streaming: OrdSet<DiskId>,
     /// Disks with a copy that a verification found to differ.
-    pub differing: BTreeSet<DiskId>,
+    pub differing: OrdSet<DiskId>,
     /// Disks whose names end with their ids, as they do when another disk has had the same name.
-    pub renamed: BTreeSet<DiskId>,
+    pub renamed: OrdSet<DiskId>,
     /// Disks with a standby.
-    pub protected: BTreeSet<DiskId>,
+    pub protected: OrdSet<DiskId>,
     /// Disks that have not been deleted.
-    pub live: BTreeSet<DiskId>,
+    pub live: OrdSet<DiskId>,
     /// Disks whose standby is excused.
-    pub excused: BTreeSet<DiskId>,
+    pub excused: OrdSet<DiskId>,
     /// Disks of the VMs that are protected as a unit.
-    pub in_units: BTreeSet<DiskId>,
+    pub in_units: OrdSet<DiskId>,
     /// Disks whose standby is being replaced by one on another host, or has been and is still awaited.
-    pub rehoming: BTreeSet<DiskId>,
+    pub rehoming: OrdSet<DiskId>,
     /// Disks with a replica on a host that still has a former owner.
-    pub reusing: BTreeSet<DiskId>,
+    pub reusing: OrdSet<DiskId>,
     /// Disks with a retired copy that is to expire, and is not discarded yet.
-    pub retaining: BTreeSet<DiskId>,
+    pub retaining: OrdSet<DiskId>,
     /// Disks, deleted ones included, with a copy that only an operator may discard.
-    pub keeping: BTreeSet<DiskId>,
+    pub keeping: OrdSet<DiskId>,
     /// Disks whose records are provisional, or whose owners have been written off. A deleted record that is
     /// provisional is among them, because its owner's copy is not released until a roll call has confirmed it.
-    pub ownerless: BTreeSet<DiskId>,
+    pub ownerless: OrdSet<DiskId>,
     /// Each host's last arrival, the oldest first.
-    pub arrivals: BTreeSet<(u64, HostName)>,
+    pub arrivals: OrdSet<(u64, HostName)>,
     /// The hosts that have arrived, and are not registered.
-    pub unregistered: BTreeSet<HostName>,
+    pub unregistered: OrdSet<HostName>,
     /// Every request's result, the oldest first.
-    pub results: BTreeSet<(Timestamp, uuid::Uuid)>,
+    pub results: OrdSet<(Timestamp, uuid::Uuid)>,
     /// Every move, in the order in which they started.
-    pub history: BTreeSet<(Timestamp, MoveId)>,
+    pub history: OrdSet<(Timestamp, MoveId)>,
     /// For each intent, all its moves.
-    pub moves_of: HashMap<String, BTreeSet<MoveId>>,
+    pub moves_of: HashMap<String, OrdSet<MoveId>>,
     /// For each intent, each disk's latest move.
-    pub evacuated: HashMap<String, BTreeMap<DiskId, (Timestamp, MoveId)>>,
+    pub evacuated: HashMap<String, OrdMap<DiskId, (Timestamp, MoveId)>>,
     /// For each disk, the intents under which `evacuated` lists it.
-    pub moved_by: HashMap<DiskId, BTreeSet<String>>,
+    pub moved_by: HashMap<DiskId, OrdSet<String>>,
 }
 
 /// A change to the catalog that the leader's soft state or a waiting agent has to learn of.
@@ -208,7 +210,9 @@ impl Catalog {
                 let before = set(&mut self.hosts, change)?.map(Box::new);
                 let name: HostName = id.parse()?;
                 let rack = self.hosts.get(&name).map(|it| &it.registration.rack);
-                self.index.hosts.set(&name, rack);
+                if self.index.hosts.rack_of(&name) != rack.map(String::as_str) {
+                    self.index.hosts.set(&name, rack);
+                }
                 self.index_registration(&name);
                 return Ok(Some(CatalogChange::Host { name, before }));
             }
@@ -469,7 +473,7 @@ impl Catalog {
 
     /// How many records [`Catalog::on_host`] yields.
     pub fn count_on(&self, host: &HostName) -> usize {
-        self.index.by_host.get(host).map_or(0, BTreeSet::len)
+        self.index.by_host.get(host).map_or(0, OrdSet::len)
     }
 
     pub fn of_vm(&self, vm: &str) -> impl Iterator<Item = &Versioned<DiskRecord>> + use<'_> {
@@ -576,7 +580,7 @@ impl Index {
             let disks = self.by_vm.entry(vm.clone()).or_default();
             if present {
                 disks.insert(record.id);
-            } else if disks.remove(&record.id) && disks.is_empty() {
+            } else if disks.remove(&record.id).is_some() && disks.is_empty() {
                 self.by_vm.remove(vm);
             }
         }
@@ -624,9 +628,10 @@ impl Index {
             (&mut self.keeping, record.kept_copies().next().is_some()),
         ];
         for (set, belongs) in sets {
+            // Even a removal that finds nothing would copy nodes that a view shares.
             if belongs && present {
                 set.insert(record.id);
-            } else {
+            } else if belongs {
                 set.remove(&record.id);
             }
         }
@@ -634,8 +639,8 @@ impl Index {
 }
 
 /// Adds `id` to the set under `key`, or removes it. A set that becomes empty is dropped.
-pub(super) fn enter_under<K: Clone + Eq + Hash, T: Ord>(
-    index: &mut HashMap<K, BTreeSet<T>>,
+pub(super) fn enter_under<K: Clone + Eq + Hash, T: Clone + Ord>(
+    index: &mut HashMap<K, OrdSet<T>>,
     key: &K,
     id: T,
     present: bool,
@@ -644,7 +649,7 @@ pub(super) fn enter_under<K: Clone + Eq + Hash, T: Ord>(
         index.entry(key.clone()).or_default().insert(id);
     } else if index
         .get_mut(key)
-        .is_some_and(|ids| ids.remove(&id) && ids.is_empty())
+        .is_some_and(|ids| ids.remove(&id).is_some() && ids.is_empty())
     {
         index.remove(key);
     }
@@ -657,13 +662,13 @@ pub(crate) fn decode<T: Entry>(change: KeyChange) -> Result<Option<Versioned<T>>
 }
 
 /// Stores or deletes one entry of `table`, and returns its previous value.
-fn set<K: Ord + FromStr<Err: std::error::Error + 'static>, T: Entry>(
-    table: &mut BTreeMap<K, Versioned<T>>,
+fn set<K: Clone + Ord + FromStr<Err: std::error::Error + 'static>, T: Clone + Entry>(
+    table: &mut OrdMap<K, Versioned<T>>,
     change: KeyChange,
 ) -> Result<Option<T>, DecodeError> {
     let before = match decode(change)? {
         Some(after) => table.insert(change.id.parse()?, after),
-        None => table.remove(&change.id.parse()?),
+        None => table.remove(&change.id.parse::<K>()?),
     };
     Ok(before.map(|before| before.value))
 }

@@ -1,7 +1,8 @@
 //! Where disks and machines were when an evacuation began, which is where its return takes them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeMap;
 
+use imbl::{HashMap, OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskId, HostName};
 
@@ -55,12 +56,12 @@ impl Home {
 }
 
 /// Every [`HomesEntry`], with indexes. An intent that is stored in the old form has all its homes under its own id.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Homes {
-    entries: HashMap<String, HomesEntry>,
-    by_intent: HashMap<String, BTreeSet<String>>,
-    by_disk: HashMap<DiskId, BTreeSet<String>>,
-    by_machine: HashMap<String, BTreeSet<String>>,
+    entries: OrdMap<String, HomesEntry>,
+    by_intent: HashMap<String, OrdSet<String>>,
+    by_disk: HashMap<DiskId, OrdSet<String>>,
+    by_machine: HashMap<String, OrdSet<String>>,
 }
 
 /// The id of the intent that the entry `id` belongs to.

@@ -1,7 +1,6 @@
 //! An index of the registered hosts, by rack and by number.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-
+use imbl::{HashMap, OrdMap, OrdSet};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::HostName;
@@ -9,12 +8,12 @@ use tidewater_ownership::HostName;
 use super::entries::HostEntry;
 
 /// See the module's documentation.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Hosts {
     sorted: Vec<HostName>,
     /// Each host's rack. Finding it among 10,000 sorted names took a third of a check of the alerts.
     racks: HashMap<HostName, String>,
-    by_rack: BTreeMap<String, BTreeSet<HostName>>,
+    by_rack: OrdMap<String, OrdSet<HostName>>,
 }
 
 impl Hosts {
@@ -25,7 +24,7 @@ impl Hosts {
 
     /// Every host, in a random order. That costs time only for those that are taken.
     pub fn shuffled(&self) -> impl Iterator<Item = &HostName> {
-        let (count, mut swapped) = (self.sorted.len(), HashMap::new());
+        let (count, mut swapped) = (self.sorted.len(), std::collections::HashMap::new());
         (0..count).map(move |place| {
             let (own, other) = (
                 *swapped.get(&place).unwrap_or(&place),
@@ -51,7 +50,8 @@ impl Hosts {
     /// Notes that `host` is in `rack` now, or has been removed.
     pub fn set(&mut self, host: &HostName, rack: Option<&String>) {
         if let Some(former) = self.racks.remove(host)
-            && (self.by_rack.get_mut(&former)).is_some_and(|it| it.remove(host) && it.is_empty())
+            && (self.by_rack.get_mut(&former))
+                .is_some_and(|it| it.remove(host).is_some() && it.is_empty())
         {
             self.by_rack.remove(&former);
         }

@@ -1,9 +1,10 @@
 //! The registry's entries for intents, and the catalog's table of them. `policy/intents/` says what they mean.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use imbl::{HashMap, OrdMap, OrdSet};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_api::EvacuationState;
@@ -208,14 +209,14 @@ impl fmt::Display for Group {
 }
 
 /// Every [`Intent`], with indexes.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Intents {
-    entries: BTreeMap<String, Versioned<Intent>>,
-    active: BTreeSet<String>,
-    by_host: HashMap<HostName, BTreeSet<String>>,
-    by_group: HashMap<Group, BTreeSet<String>>,
+    entries: OrdMap<String, Versioned<Intent>>,
+    active: OrdSet<String>,
+    by_host: HashMap<HostName, OrdSet<String>>,
+    by_group: HashMap<Group, OrdSet<String>>,
     /// Those that are stored as an [`EvacuationEntry`](crate::store::EvacuationEntry).
-    in_old_form: BTreeSet<String>,
+    in_old_form: OrdSet<String>,
 }
 
 impl Intents {
@@ -296,7 +297,7 @@ impl Intents {
 
     fn listed<'a>(
         &'a self,
-        ids: Option<&'a BTreeSet<String>>,
+        ids: Option<&'a OrdSet<String>>,
     ) -> impl Iterator<Item = &'a Versioned<Intent>> {
         ids.into_iter().flatten().filter_map(|id| self.get(id))
     }

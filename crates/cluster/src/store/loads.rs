@@ -1,17 +1,16 @@
 //! An index of what the disk records put on each host, so that a host's ledger needs no scan of its disks.
 
-use std::collections::{BTreeSet, HashMap};
-
+use imbl::{HashMap, OrdSet};
 use tidewater_ownership::{DiskId, DiskRecord, Epoch, HostName, Role};
 
 /// The load of each host that has any.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Loads(HashMap<HostName, Load>);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Load {
     provisioned_bytes: u128,
-    in_flux: BTreeSet<DiskId>,
+    in_flux: OrdSet<DiskId>,
 }
 
 impl Loads {

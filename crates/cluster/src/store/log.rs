@@ -1,8 +1,8 @@
 //! The registry's entries that hold events, and the catalog's table of them.
 
-use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
+use imbl::OrdMap;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_api::{Event, EventKind};
@@ -24,18 +24,18 @@ pub fn log_entry_id(at: Timestamp) -> String {
 }
 
 /// The stored events and the ends of moves, by their times.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Log {
-    events: BTreeMap<Timestamp, Vec<Event>>,
-    ended_moves: BTreeMap<Timestamp, Vec<MoveId>>,
+    events: OrdMap<Timestamp, Vec<Event>>,
+    ended_moves: OrdMap<Timestamp, Vec<MoveId>>,
     pub orders: LogEntries,
     pub batches: LogEntries,
 }
 
 /// The entries of one type, each with the times of its events.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct LogEntries {
-    times: BTreeMap<String, Vec<Timestamp>>,
+    times: OrdMap<String, Vec<Timestamp>>,
     events: usize,
 }
 
@@ -70,7 +70,9 @@ impl Log {
         after: Option<&MoveEntry>,
     ) {
         let end = |entry: Option<&MoveEntry>| Some(entry?.ending.as_ref()?.at);
-        if let Some((at, mut ids)) = end(before).and_then(|at| self.ended_moves.remove_entry(&at)) {
+        if let Some((at, mut ids)) =
+            end(before).and_then(|at| self.ended_moves.remove_with_key(&at))
+        {
             ids.retain(|other| *other != id);
             self.ended_moves
                 .extend((!ids.is_empty()).then_some((at, ids)));

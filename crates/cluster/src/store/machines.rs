@@ -1,7 +1,8 @@
 //! The registry's entries about the machines of VMs, and the catalog's table of them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
+use imbl::{HashMap, OrdMap, OrdSet};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_api::libvirt::TaskId;
@@ -301,14 +302,14 @@ impl Migration {
 }
 
 /// Every [`VmEntry`], with indexes.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Machines {
-    entries: BTreeMap<String, Versioned<VmEntry>>,
-    by_host: HashMap<HostName, BTreeSet<String>>,
+    entries: OrdMap<String, Versioned<VmEntry>>,
+    by_host: HashMap<HostName, OrdSet<String>>,
     /// The same for the few machines that are in transit, which each round looks up for every host.
-    in_transit: HashMap<HostName, BTreeSet<String>>,
+    in_transit: HashMap<HostName, OrdSet<String>>,
     /// The machines for which the leader has a next step to take.
-    busy: BTreeSet<String>,
+    busy: OrdSet<String>,
     /// How many of the machines are Nova's.
     novas: usize,
 }
@@ -322,7 +323,9 @@ impl Machines {
         let before = self.entries.remove(vm).map(|entry| entry.value);
         for host in before.iter().flat_map(VmEntry::hosts) {
             for index in [&mut self.by_host, &mut self.in_transit] {
-                if (index.get_mut(host)).is_some_and(|names| names.remove(vm) && names.is_empty()) {
+                if (index.get_mut(host))
+                    .is_some_and(|names| names.remove(vm).is_some() && names.is_empty())
+                {
                     index.remove(host);
                 }
             }

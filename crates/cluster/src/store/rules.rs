@@ -1,7 +1,6 @@
 //! The registry's entries about where VMs may be, and the catalog's table of them.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tidewater_api::{Apart, ApartScope, Labels};
 
@@ -24,12 +23,12 @@ pub struct GroupEntry {
 }
 
 /// Every [`RulesEntry`] and [`GroupEntry`].
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Rules {
-    vms: BTreeMap<String, Versioned<RulesEntry>>,
-    pub groups: BTreeMap<String, Versioned<GroupEntry>>,
+    vms: OrdMap<String, Versioned<RulesEntry>>,
+    pub groups: OrdMap<String, Versioned<GroupEntry>>,
     /// Each pair of a group and one of its members.
-    members: BTreeSet<(String, String)>,
+    members: OrdSet<(String, String)>,
 }
 
 impl Rules {

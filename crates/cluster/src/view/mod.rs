@@ -38,8 +38,9 @@ use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Fleet, HostStatus, LIBVIRT_UP_SECONDS, LibvirtStatus, Seconds, UP_SECONDS};
 use crate::store::{Catalog, HostEntry, Intent, MoveEntry, RegistryUpdate, Versioned};
 
-/// Everything that a controller knows. It lives behind one lock, and is read through [`State::at`].
-#[derive(Debug)]
+/// Everything that a controller knows. It is read through [`State::at`]. Each reader has a copy, so every part of it
+/// must be cheap to clone, as `shared` explains.
+#[derive(Clone, Debug)]
 pub struct State {
     /// The cached registry. Only the registry watch changes it.
     pub catalog: Catalog,

@@ -195,7 +195,8 @@ async fn swap_each(
             },
         };
         for (request, record) in others {
-            let waiting = (controller.state.write().fleet.failovers.requests).remove(&record.id);
+            let waiting =
+                controller.read(|it| it.fleet.failovers.requests.lock().remove(&record.id));
             if let Some(waiting) = waiting.filter(|it| it.request.change == request.change) {
                 (waiting
                     .answer
@@ -219,7 +220,7 @@ pub(super) fn needs_leader(controller: &Controller, request: &CasRequest) -> boo
     matches!(
         request.change,
         Change::Failover { .. } | Change::Commit { .. }
-    ) && controller.read_briefly(|cluster| {
+    ) && controller.read(|cluster| {
         let record = cluster.catalog.disks.get(&request.disk);
         record.is_some_and(|it| !companions(cluster, it, &request.change).is_empty())
     })
@@ -252,7 +253,7 @@ async fn gather(
         return Ok(Gathered::All(Vec::new()));
     }
     controller.reach(record.version).await?;
-    let others = controller.read_briefly(|cluster| {
+    let others = controller.read(|cluster| {
         Vec::from_iter(
             companions(cluster, record, &request.change)
                 .into_iter()
@@ -266,9 +267,8 @@ async fn gather(
     }
     let (answer, answered) = oneshot::channel();
     let asked: Option<Vec<_>> = {
-        let fleet = &mut controller.state.write().fleet;
-        let received = fleet.now();
-        let requests = &mut fleet.failovers.requests;
+        let view = controller.state.view();
+        let (received, mut requests) = (view.fleet.now(), view.fleet.failovers.requests.lock());
         requests.retain(|_, it| received - it.received < WAITING_REQUEST_SECONDS);
         let waiting = WaitingRequest {
             request: request.clone(),
@@ -351,9 +351,7 @@ fn apply(
     }
     let changes = std::slice::from_ref(&request.change);
     let update = RegistryUpdate::new(Some(generation));
-    controller.read_briefly(|cluster| {
-        changes::apply_to_record(cluster, update, &witnessed, changes, None)
-    })
+    controller.read(|cluster| changes::apply_to_record(cluster, update, &witnessed, changes, None))
 }
 
 fn not_its_own(host: &HostName) -> ApiError {
@@ -406,12 +404,12 @@ async fn locate(
         None => None,
     };
     controller.expect_run(&generation).await?;
-    let is_early = controller.read_briefly(|cluster| {
+    let is_early = controller.read(|cluster| {
         cluster.may_have_forgotten_disks() || query.id.is_some_and(|id| may_return(cluster, id))
     });
     let record = match record.filter(|record| !record.deleted) {
         Some(record) if record.generation == generation.number => record,
-        None if !is_early => return Err(controller.read_briefly(|it| it.no_such_disk(&disk))),
+        None if !is_early => return Err(controller.read(|it| it.no_such_disk(&disk))),
         _ => return Err(unsettled()),
     };
     let revision = head.max(record.version);
@@ -457,7 +455,7 @@ async fn current_generation(
     }
     controller.reach(generation.version).await?;
     let is_cached =
-        controller.read_briefly(|cluster| cluster.catalog.mark().generation == generation.number);
+        controller.read(|cluster| cluster.catalog.mark().generation == generation.number);
     is_cached.then_some((generation, head)).ok_or_else(unready)
 }
 
@@ -467,7 +465,7 @@ fn located(
     generation: &Generation,
     at: Revision,
 ) -> LocatedRecord {
-    let peers = controller.read_briefly(|cluster| cluster.catalog.peers([&record]));
+    let peers = controller.read(|cluster| cluster.catalog.peers([&record]));
     LocatedRecord {
         mark: mark(generation, at),
         record,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::reading::ITEMS_PER_HOLD;
+use tidewater_cluster::turns::ITEMS_PER_TURN;
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskName, DiskRecord, HostName};
 use tidewater_planner::{self as planner, Purpose, Unfit};
@@ -28,7 +28,7 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
             .filter(|_| cluster.is_up(&record.owner.host));
         owner.is_none_or(|owner| owner.received > asked_at)
             || to.map_or_else(
-                || cluster.fleet.hosts.keys().take(ITEMS_PER_HOLD).all(fits),
+                || cluster.fleet.hosts.keys().take(ITEMS_PER_TURN).all(fits),
                 fits,
             )
     };

@@ -60,15 +60,11 @@ async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> R
 }
 
 async fn show(controller: &Controller, id: &str) -> Reply<Evacuation> {
-    let counted = intents::Tally::in_slices(controller, id);
     let show = |cluster: &Cluster| {
-        let entry = cluster.evacuation_entry(id)?;
-        Ok(Json(match &counted {
-            Some((then, tally)) if then.version == entry.version => {
-                views::evacuation_from(cluster, entry, tally)
-            }
-            _ => views::evacuation(cluster, entry),
-        }))
+        Ok(Json(views::evacuation(
+            cluster,
+            cluster.evacuation_entry(id)?,
+        )))
     };
     controller.read_moves(None, show).await
 }

@@ -167,8 +167,7 @@ pub(super) async fn admit(
         return Err(refusal);
     }
     if is_change && openstack::is_service(&caller) {
-        let checked =
-            controller.read_briefly(|it| openstack::authorize(it, &caller, &parts, &body));
+        let checked = controller.read(|it| openstack::authorize(it, &caller, &parts, &body));
         checked.map_err(|it| early(it, &caller))?;
     }
     parts.extensions.insert(caller.clone());
@@ -230,7 +229,7 @@ pub(super) async fn admit(
 
 /// Returns the refusal that another try of the caller's request has stored, if there is one.
 fn stored_refusal(controller: &Controller, caller: &Caller) -> Option<ApiError> {
-    controller.read_briefly(|cluster| caller.earlier_result(cluster)?.err())
+    controller.read(|cluster| caller.earlier_result(cluster)?.err())
 }
 
 /// Describes an operator's change for the log of events.

@@ -82,34 +82,30 @@ async fn report_domains(
     Query(machine): Query<MachineQuery>,
     Json(report): Json<Report>,
 ) -> Reply<()> {
-    controller.read_briefly(|cluster| machine.check(cluster, &host))?;
+    controller.read(|cluster| machine.check(cluster, &host))?;
     if !(report.domains.values()).all(|it| it.uuid.as_deref().is_none_or(is_uuid)) {
         return Err(ApiError::invalid("a domain's UUID is malformed"));
     }
     controller.reach(Default::default()).await?;
-    let is_old = controller.read_briefly(|cluster| {
-        expect_ready(cluster, &host)?;
-        let known = cluster.fleet.libvirt.get(&host);
-        ApiResult::Ok(known.is_some_and(|known| known.absorb(&report, cluster.now)))
-    });
-    if !is_old? {
+    controller.read(|cluster| expect_ready(cluster, &host))?;
+    {
         let state = &mut *controller.state.write();
         let fleet = &mut state.fleet;
         let now = fleet.now();
-        if !(fleet.libvirt.get(&host)).is_some_and(|known| known.absorb(&report, now))
-            && fleet.set_libvirt(&host, Some(LibvirtStatus::new(report, now)))
-        {
+        let is_old = (fleet.libvirt.get_mut(&host)).is_some_and(|it| it.absorb(&report, now));
+        if !is_old && fleet.set_libvirt(&host, Some(LibvirtStatus::new(report, now))) {
             controller.notify_all();
         }
         // The order to remove a leftover depends on the report.
-        if (state.catalog.machines.concerning(&host))
-            .any(|(_, it)| it.leftovers.contains_key(&host))
+        if !is_old
+            && (state.catalog.machines.concerning(&host))
+                .any(|(_, it)| it.leftovers.contains_key(&host))
         {
             controller.notify([&host]);
         }
-        controller
-            .agenda
-            .wake(wakeups::of_libvirt_report(&state.current(), &host));
+        if !is_old {
+            (controller.agenda).wake(wakeups::of_libvirt_report(&state.current(), &host));
+        }
     }
     let updates = controller.read(|cluster| {
         let noted = vms::note_service(cluster, &host).into_iter();
@@ -130,12 +126,12 @@ async fn libvirt_orders(
 ) -> Reply<Orders> {
     let deadline = Instant::now() + Duration::from_secs(fastrand::u64(POLL_SECONDS));
     controller.catch_up_together().await?;
-    controller.read_briefly(|cluster| expect_ready(cluster, &host))?;
+    controller.read(|cluster| expect_ready(cluster, &host))?;
     let mut wakeups = controller.subscribe(&host);
     loop {
         controller.reach(Default::default()).await?;
-        controller.read_briefly(|cluster| machine.check(cluster, &host))?;
-        let orders = controller.read_briefly(|cluster| vms::libvirt_orders(cluster, &host));
+        controller.read(|cluster| machine.check(cluster, &host))?;
+        let orders = controller.read(|cluster| vms::libvirt_orders(cluster, &host));
         if Some(orders.token) != known.token || Instant::now() >= deadline {
             return Ok(Json(orders));
         }
@@ -157,7 +153,7 @@ async fn admit_domain(
     Query(machine): Query<MachineQuery>,
     Json(mut request): Json<Admission>,
 ) -> Reply<Vec<Admitted>> {
-    controller.read_briefly(|cluster| machine.check(cluster, &host))?;
+    controller.read(|cluster| machine.check(cluster, &host))?;
     request.vm.parse::<DiskName>().map_err(ApiError::invalid)?;
     if !request.uuid.as_deref().is_none_or(is_uuid) {
         return Err(ApiError::invalid("the domain's UUID is malformed"));
@@ -242,7 +238,7 @@ async fn hand_domain_over(
     Query(machine): Query<MachineQuery>,
     Json(request): Json<Handover>,
 ) -> Reply<()> {
-    controller.read_briefly(|cluster| machine.check(cluster, &host))?;
+    controller.read(|cluster| machine.check(cluster, &host))?;
     let caller = caller.without_request();
     let decision = controller.decide(&caller, |cluster| {
         Ok((vms::hand_over(cluster, &host, &request)?, ()))
@@ -387,7 +383,7 @@ async fn store_definition(
     Query(machine): Query<MachineQuery>,
     Json(definition): Json<Definition>,
 ) -> Reply<()> {
-    controller.read_briefly(|cluster| machine.check(cluster, &host))?;
+    controller.read(|cluster| machine.check(cluster, &host))?;
     let variables_bytes = definition.variables.as_ref().map_or(0, String::len);
     let fits = (1..=Definition::XML_BYTES_MAX).contains(&definition.xml.len());
     if variables_bytes > Definition::VARIABLES_BYTES_MAX {

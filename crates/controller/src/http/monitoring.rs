@@ -59,7 +59,7 @@ async fn health(State(controller): Shared) -> ApiResult<&'static str> {
 /// This controller's metrics. Only the leader's cover the cluster.
 #[utoipa::path(get, path = "/metrics", tag = "monitoring", responses((status = OK, body = String)))]
 async fn metrics(State(controller): Shared) -> impl IntoResponse {
-    let space = capacity::FleetSpace::measure(&controller);
+    let space = controller.scan(capacity::FleetSpace::measure);
     (
         [("content-type", tidewater_api::metrics::CONTENT_TYPE)],
         controller.read(|cluster| super::metrics::render(cluster, space, &controller.agenda)),
@@ -99,7 +99,7 @@ async fn alerts(State(controller): Shared, Query(filter): Query<AlertFilter>) ->
         () = has_heard => {}
         () = has_lag_alert => {}
     }
-    crate::state_lock::blocking(|| refresh_alerts(&controller));
+    crate::live_state::blocking(|| refresh_alerts(&controller));
     Ok(Json(controller.read(|cluster| match filter.all {
         true => silence::unfolded(cluster),
         false => Vec::from_iter(cluster.fleet.alerts.values().cloned()),
@@ -168,7 +168,7 @@ async fn whoami(Extension(caller): Extension<Caller>) -> Json<Whoami> {
 #[utoipa::path(get, path = "/v1/registry/backup", tag = "registry", responses((status = OK, body = Object)))]
 async fn backup_registry(State(controller): Shared) -> Reply<Backup> {
     // A backup leaves out the moves whose figures may still rise. It must not fail for their sake.
-    if controller.read_briefly(|cluster| cluster.leading)
+    if controller.read(|cluster| cluster.leading)
         && let Err(error) = controller.read_moves(None, |_| Ok(())).await
     {
         tracing::debug!(%error, "cannot make the figures of ended moves final");

@@ -11,7 +11,7 @@ use tidewater_api::{
 use tidewater_cluster::store::rollouts::{Stage, Stored};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
-use tidewater_policy::rollout::{self, facts, show};
+use tidewater_policy::rollout::{self, facts};
 use tidewater_policy::views;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -80,6 +80,10 @@ async fn show_rollout(
     })
     .await;
     show(&controller, &id, query.brief).map(Json)
+}
+
+fn show(controller: &Controller, id: &str, brief: bool) -> ApiResult<Rollout> {
+    controller.scan(|cluster| rollout::show(cluster, id, brief))
 }
 
 async fn await_rollout(
@@ -311,7 +315,7 @@ async fn retry_host(
 
 /// The turn that `host` is to take or to finish by itself, if it has one.
 fn own_turn(controller: &Controller, host: &HostName) -> Option<OwnTurn> {
-    controller.read_briefly(|cluster| {
+    controller.read(|cluster| {
         let rollout = cluster
             .catalog
             .rollouts
@@ -337,7 +341,7 @@ async fn await_own_turn(
     Path(host): Path<HostName>,
 ) -> Reply<Option<OwnTurn>> {
     controller.catch_up_together().await?;
-    controller.read_briefly(|cluster| cluster.host_entry(&host).map(drop))?;
+    controller.read(|cluster| cluster.host_entry(&host).map(drop))?;
     let mut wakeups = controller.subscribe(&host);
     let turn = async {
         loop {

@@ -4,13 +4,11 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use tidewater_cluster::fleet::{FRESH_SECONDS, UP_SECONDS};
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::{Group, Intent, RegistryUpdate};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{CopyLocation, DiskId};
 use tidewater_planner::{
-    self as planner, Decision, Departure, Machine, MachineWait, Plan, Sites, StandbyPlacer, Step,
-    Wait,
+    self as planner, Decision, Departure, Machine, MachineWait, Plan, StandbyPlacer, Step, Wait,
 };
 use tidewater_policy::facts::standbys::is_out_of_service;
 use tidewater_policy::placement::{bare_sites, sample_for_round};
@@ -25,7 +23,7 @@ use tokio::time::{Instant, timeout};
 
 use super::stepping::{Steps, commit, rest, take_steps};
 use crate::controller::Controller;
-use crate::state_lock::lengthy;
+use crate::live_state::lengthy;
 
 /// How often a request redoes what has conflicted, before it leaves that to the loops.
 const TRIES_PER_REQUEST: usize = 3;
@@ -68,7 +66,7 @@ pub(crate) async fn run(controller: &Controller) {
             Err(error) => tracing::warn!(%error, "cannot plan"),
         }
         rest(began).await;
-        let is_new = controller.read_briefly(|it| it.seconds_listening() < FRESH_SECONDS);
+        let is_new = controller.read(|it| it.seconds_listening() < FRESH_SECONDS);
         let patience = if is_new {
             EARLY_INTERVAL
         } else {
@@ -125,10 +123,10 @@ async fn plan_once(controller: &Controller, _turn: &MutexGuard<'_, ()>) -> ApiRe
     let (began, mut outcome) = (Instant::now(), Outcome::default());
     let (mut decisions, mut steering) = (Vec::new(), HashMap::new());
     if has_work && !is_early {
-        let (input, is_sample) = gather(controller, None, !unprotected.is_empty());
+        let (input, is_sample) = controller.scan(|it| gather(it, None, !unprotected.is_empty()));
         let mut planned = Planned::new(input).await?;
         if is_sample && planned.lacks_hosts() {
-            planned = Planned::new(gather(controller, None, true).0).await?;
+            planned = Planned::new(controller.scan(|it| gather(it, None, true)).0).await?;
         }
         (decisions, steering) = (
             std::mem::take(&mut planned.plan.decisions),
@@ -140,7 +138,7 @@ async fn plan_once(controller: &Controller, _turn: &MutexGuard<'_, ()>) -> ApiRe
             outcome.mend(controller, planned.plan, &decisions, &unprotected);
         });
     } else if has_work && controller.read(may_admit_early) {
-        let planned = Planned::new(gather(controller, None, false).0).await?;
+        let planned = Planned::new(controller.scan(|it| gather(it, None, false)).0).await?;
         (decisions, steering) = (plain_admissions(planned.plan), planned.steering);
     }
     let seconds_planning = began.elapsed().as_secs_f64();
@@ -194,61 +192,42 @@ fn plain_admissions(mut plan: Plan) -> Vec<Vec<Decision>> {
 /// Works out what the planner would do about the evacuation `proposed`.
 pub(crate) async fn forecast(controller: &Controller, proposed: &Intent) -> ApiResult<Forecast> {
     let (input, id) = (
-        gather(controller, Some(proposed), true).0,
+        controller.scan(|it| gather(it, Some(proposed), true)).0,
         proposed.id.clone(),
     );
     let planned = spawn_blocking(move || Forecast::new(input, &id));
     planned.await.map_err(ApiError::unavailable)
 }
 
-/// Reads the planner's input in slices, so that no report or failover waits for all of it. Returns with it whether
-/// the planner has to choose among only a sample of the hosts.
+/// Gathers the planner's input. Returns with it whether the planner has to choose among only a sample of the hosts.
 fn gather(
-    controller: &Controller,
+    cluster: &Cluster,
     proposed: Option<&Intent>,
     needs_every_host: bool,
 ) -> (PlannerInput, bool) {
     let mut input = PlannerInput::default();
-    let mut groups = controller.read(|cluster| {
-        input.machines.add_migrations(cluster);
-        contenders(cluster, proposed)
-    });
+    input.machines.add_migrations(cluster);
+    let mut groups = contenders(cluster, proposed);
     groups.sort_unstable();
     groups.dedup();
-    controller.read_in_slices(&groups, |cluster, groups| {
-        groups
-            .iter()
-            .for_each(|group| input.add_group(cluster, group, proposed));
-    });
-    // A disk may have changed its group between two slices.
+    (groups.iter()).for_each(|group| input.add_group(cluster, group, proposed));
     input.disks.sort_by_cached_key(|disk| disk.id);
     input.disks.dedup_by_key(|disk| disk.id);
     let choices = input.choices();
     let sample = match choices {
         _ if needs_every_host => None,
         None => Some(Vec::new()),
-        Some(count) => controller
-            .read(|it| sample_for_round(it, count, input.disks.iter().map(|it| &it.owner))),
+        Some(count) => sample_for_round(cluster, count, input.disks.iter().map(|it| &it.owner)),
     };
     let is_sample = choices.is_some() && sample.is_some();
-    let names = match sample {
+    let sites = match sample {
         Some(sample) => {
             let names = HashSet::<_>::from_iter(input.named_hosts().chain(&sample));
-            names.into_iter().cloned().collect()
+            bare_sites(cluster, names.into_iter())
         }
-        None => controller.host_names(),
+        None => bare_sites(cluster, cluster.catalog.index.hosts.all().iter()),
     };
-    let mut hosts = indexmap::IndexMap::with_capacity(names.len());
-    controller.read_in_slices(&names, |cluster, names| {
-        hosts.extend(bare_sites(cluster, names.iter()).hosts);
-    });
-    controller.read(|cluster| {
-        let sites = Sites {
-            hosts,
-            ..bare_sites(cluster, [].into_iter())
-        };
-        input.add_sites(cluster, sites, proposed);
-    });
+    input.add_sites(cluster, sites, proposed);
     (input, is_sample)
 }
 
@@ -336,7 +315,7 @@ impl Outcome {
         decisions: &[Vec<Decision>],
         steering: &HashMap<DiskId, Steering>,
     ) {
-        controller.read_in_slices(decisions, |cluster, decisions| {
+        controller.scan(|cluster| {
             for together in decisions {
                 let was_outdated = std::mem::take(&mut basis.is_outdated);
                 let update = together
@@ -409,22 +388,20 @@ impl Outcome {
         let fleet = &mut controller.state.write().fleet;
         self.blocked
             .extend(fleet.obstacles.failed_comparisons.clone());
-        fleet
-            .obstacles
-            .note(fleet.now(), self.blocked, replacements);
+        let now = fleet.now();
+        fleet.obstacles.note(now, self.blocked, replacements);
         for (disk, obstacle) in self.mended {
             (fleet.unprotected.entry(disk)).and_modify(|known| known.obstacle = obstacle);
         }
-        // The former reasons are freed outside the lock.
-        std::mem::swap(&mut fleet.waiting, &mut self.waiting);
-        std::mem::swap(&mut fleet.waiting_machines, &mut self.waiting_machines);
+        fleet.waiting = self.waiting.into();
+        fleet.waiting_machines = self.waiting_machines.into();
     }
 }
 
 /// Gives the hosts time to answer the open questions, and returns the copies that those are about.
 pub(crate) async fn await_answers(controller: &Controller) -> Vec<CopyLocation> {
     let mut asked = Vec::new();
-    controller.read_briefly(|cluster| {
+    controller.read(|cluster| {
         for (host, of_host) in &cluster.questions.lists.lock().open {
             let recent = of_host.iter().filter(|(_, it)| it.is_open(cluster));
             asked.extend(recent.map(|(&(copy, _), it)| {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_cluster::fleet::{Fleet, Unprotected};
-use tidewater_cluster::reading::ITEMS_PER_HOLD;
 use tidewater_cluster::store::{Group, RegistryUpdate};
+use tidewater_cluster::turns::ITEMS_PER_TURN;
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_policy::reconciler::Subject;
 use tidewater_policy::reconciler::step::{Note, step};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::sweep::Sweep;
 use crate::agenda::Term;
 use crate::controller::Controller;
-use crate::state_lock::lengthy;
+use crate::live_state::lengthy;
 
 /// About how long a small pass waits for the registry, which is no reason to rest. The value is a judgement.
 const COMMIT_TIME: Duration = Duration::from_millis(10);
@@ -24,7 +24,7 @@ const COMMIT_TIME: Duration = Duration::from_millis(10);
 const REST_MAX: Duration = Duration::from_millis(100);
 /// How many disks a new leader looks at before it has any report. Each other one is woken by its hosts' first
 /// reports, or by their silence.
-const FIRST_DISKS_MAX: usize = 16 * ITEMS_PER_HOLD;
+const FIRST_DISKS_MAX: usize = 16 * ITEMS_PER_TURN;
 
 /// What one pass has decided.
 #[derive(Default)]
@@ -143,8 +143,8 @@ pub(super) async fn commit(
     }
 }
 
-/// Rests for as long as the work has taken that `began` then, so that a large fleet's reports get half of the state's
-/// lock, and its changes are handled in batches. A small fleet's next step follows at once.
+/// Rests for as long as the work has taken that `began` then, so that a large fleet's changes
+/// are handled in batches. A small fleet's next step follows at once.
 pub(super) async fn rest(began: Instant) {
     if let Some(work) = began.elapsed().checked_sub(COMMIT_TIME) {
         sleep(work.min(REST_MAX)).await;
@@ -157,24 +157,18 @@ fn decide(controller: &Controller) -> Option<Pass> {
     let agenda = &controller.agenda;
     let mut due = agenda.take(Instant::now());
     let mut pass = due.first().map(|_| Pass::default())?;
+    let view = controller.state.view();
     lengthy(due.len(), || {
-        while !due.is_empty() {
-            controller.read(|cluster| {
-                for _ in 0..ITEMS_PER_HOLD {
-                    let Some(subject) = due.pop_first() else {
-                        break;
-                    };
-                    let next = step(cluster, &subject);
-                    (pass.changing).extend(next.updates.first().map(|_| subject.clone()));
-                    if let Some(seconds) = next.seconds_until_due() {
-                        agenda
-                            .wake_after(subject, Instant::now() + Duration::from_secs_f64(seconds));
-                    }
-                    pass.updates.extend(next.updates);
-                    pass.notes.extend(next.notes);
-                    due.extend(next.affected);
-                }
-            });
+        let cluster = &view.current();
+        while let Some(subject) = due.pop_first() {
+            let next = step(cluster, &subject);
+            (pass.changing).extend(next.updates.first().map(|_| subject.clone()));
+            if let Some(seconds) = next.seconds_until_due() {
+                agenda.wake_after(subject, Instant::now() + Duration::from_secs_f64(seconds));
+            }
+            pass.updates.extend(next.updates);
+            pass.notes.extend(next.notes);
+            due.extend(next.affected);
         }
     });
     Some(pass)

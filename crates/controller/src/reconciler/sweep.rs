@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_cluster::Cluster;
-use tidewater_cluster::reading::ITEMS_PER_HOLD;
+use tidewater_cluster::turns::ITEMS_PER_TURN;
 use tidewater_ownership::HostName;
 use tidewater_policy::reconciler::Subject;
 use tidewater_policy::reconciler::step::{groups_on, step};
@@ -66,7 +66,7 @@ impl Sweep {
         let after = std::mem::replace(&mut self.cursor, Bound::Unbounded);
         for (host, _) in cluster.catalog.hosts.range((after, Bound::Unbounded)) {
             slice.extend(groups_on(cluster, host).chain([Subject::Host(host.clone())]));
-            if slice.len() >= ITEMS_PER_HOLD {
+            if slice.len() >= ITEMS_PER_TURN {
                 self.cursor = Bound::Excluded(host.clone());
                 break;
             }

@@ -36,7 +36,7 @@ impl Inspector {
         while let Some(Ok(host)) = self.tasks.try_join_next() {
             self.hosts.remove(&host);
         }
-        for (host, turn) in controller.read_briefly(due) {
+        for (host, turn) in controller.read(due) {
             if self.hosts.insert(host.clone()) {
                 let controller = Arc::clone(controller);
                 self.tasks.spawn(async move {
@@ -60,7 +60,7 @@ fn due(cluster: &Cluster) -> Vec<(HostName, Revision)> {
 }
 
 async fn inspect(controller: &Controller, host: &HostName, turn: Revision) {
-    let (now, address) = controller.read_briefly(|cluster| {
+    let (now, address) = controller.read(|cluster| {
         let is_identified = cluster
             .host_status(host)
             .is_some_and(|it| it.agent.is_some());
@@ -104,7 +104,7 @@ pub(crate) async fn inspect_if_failed(
     id: &str,
     host: &HostName,
 ) -> ApiResult<()> {
-    let failed = controller.read_briefly(|cluster| {
+    let failed = controller.read(|cluster| {
         let turn = cluster
             .catalog
             .rollouts
@@ -121,7 +121,7 @@ pub(crate) async fn inspect_if_failed(
     controller.await_hosts().await;
     controller.state.write().fleet.inspections.remove(host);
     inspect(controller, host, turn).await;
-    let since = controller.read_briefly(|cluster| cluster.now);
+    let since = controller.read(|cluster| cluster.now);
     let patience = Duration::from_secs_f64(UP_SECONDS);
     match controller
         .wait_at_most(patience, |it| are_witnesses_heard(it, host, since))

@@ -29,7 +29,7 @@ use crate::store::RETRY_DELAY;
 /// How often each loop runs without a cause, for timeouts, windows and estimates. It is a judgement.
 const TICK: Duration = Duration::from_millis(250);
 /// After each look at the state, a loop rests this many times as long. In a large fleet something changes all the
-/// time, and the loops must leave the lock and the processors to others.
+/// time, and the loops must leave the processors to others.
 const REST_PER_WORK: u32 = 10;
 
 /// Carries out a request, which `command` makes of the rollout `id`.

@@ -112,7 +112,7 @@ impl Scheduler {
         let began = Instant::now();
         let (shared, asked) = (Arc::clone(controller), Arc::clone(roll));
         let mut survey = joined(spawn_blocking(move || {
-            Survey::take(&shared, &asked.hosts, &asked.journeys)
+            shared.read(|cluster| Survey::take(cluster, &asked.hosts, &asked.journeys))
         }))
         .await;
         let given_up = self.give_up_hindered(&mut survey);

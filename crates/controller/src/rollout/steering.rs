@@ -8,7 +8,7 @@ use tidewater_cluster::store::rollouts::{Parts, RolloutEntry, Roster, Stage, Sto
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiResult, Cluster, State};
 use tidewater_policy::rollout::{
-    self, Draft, Source, TURNS_PER_STEP_MAX, input, outlook, puts, strays, update,
+    self, Draft, TURNS_PER_STEP_MAX, input, outlook, puts, strays, update,
 };
 use tidewater_policy::schedule::Roll;
 use tokio::time::Instant;
@@ -24,17 +24,16 @@ pub(crate) async fn dry_run(
 ) -> ApiResult<Rollout> {
     let version = Default::default();
     let (entry, parts) = (&Versioned { value, version }, &Parts::new(roster.0));
-    let source = Source::Proposed(Stored { entry, parts });
+    let proposed = Stored { entry, parts };
     let roll = Roll {
         may_start: true,
-        ..input::gather(controller, source)?
+        ..controller.scan(|cluster| input::gather(cluster, proposed))
     };
     let next = Scheduler::default().next(controller, &Arc::new(roll)).await;
-    let outlook = outlook(controller, source, next)?;
-    Ok(Rollout {
+    Ok(controller.scan(|cluster| Rollout {
         dry_run: true,
-        ..rollout::whole(controller, source, Some(&outlook))?
-    })
+        ..rollout::whole(cluster, proposed, Some(&outlook(cluster, proposed, next)))
+    }))
 }
 
 /// The ids of the rollouts that have not ended, or still have intents for groups.
@@ -51,11 +50,14 @@ pub(super) async fn steer(
     scheduler: &mut Scheduler,
 ) -> ApiResult<Duration> {
     step(controller, id, puts::tend).await?;
-    let (source, began) = (Source::Id(id), Instant::now());
-    if source.read(controller, |_, it| it.entry.state.is_final())? {
+    let began = Instant::now();
+    let roll = controller.scan(|cluster| {
+        let stored = cluster.catalog.rollouts.get(id)?;
+        ApiResult::Ok((!stored.entry.state.is_final()).then(|| input::gather(cluster, stored)))
+    });
+    let Some(roll) = roll?.map(Arc::new) else {
         return Ok(Duration::ZERO);
-    }
-    let roll = Arc::new(input::gather(controller, source)?);
+    };
     let work = began.elapsed();
     let next = scheduler.next(controller, &roll).await;
     for hosts in next.retreat.chunks(TURNS_PER_STEP_MAX) {
@@ -103,7 +105,9 @@ pub(super) async fn steer(
     })
     .await?;
     let began = Instant::now();
-    let outlook = Arc::new(outlook(controller, source, next)?);
+    let outlook =
+        controller.scan(|it| ApiResult::Ok(outlook(it, it.catalog.rollouts.get(id)?, next)));
+    let outlook = Arc::new(outlook?);
     let work = work + began.elapsed();
     let State { catalog, fleet, .. } = &mut *controller.state.write();
     fleet.rollouts.insert(id.to_owned(), outlook);

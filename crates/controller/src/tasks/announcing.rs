@@ -1,7 +1,7 @@
 //! Records the events that no change of the registry causes, because only reports or their absence show them.
 
 use tidewater_api::{Event, EventKind};
-use tidewater_cluster::reading::Reader;
+use tidewater_cluster::Cluster;
 use tidewater_cluster::store::event;
 use tidewater_ownership::HostName;
 use tidewater_policy::facts::moves;
@@ -46,19 +46,16 @@ pub(crate) fn announce_moves(controller: &Controller) {
 }
 
 /// Records an event for each of `hosts` that has come up or gone down since its last event.
-pub(crate) fn announce_hosts(controller: &Controller, hosts: &[HostName]) {
-    let mut changed_hosts = Vec::new();
-    controller.read_in_slices(hosts, |cluster, hosts| {
-        let has_changed = |host: &&HostName| match cluster.fleet.announced_up.contains(*host) {
-            true => cluster.is_known_down(host),
-            false => cluster.is_up(host),
-        };
-        changed_hosts.extend(hosts.iter().filter(has_changed).cloned());
-    });
+pub(crate) fn announce_hosts(controller: &Controller, cluster: &Cluster, hosts: &[HostName]) {
+    let has_changed = |host: &&HostName| match cluster.fleet.announced_up.contains(*host) {
+        true => cluster.is_known_down(host),
+        false => cluster.is_up(host),
+    };
+    let mut changed_hosts = Vec::from_iter(hosts.iter().filter(has_changed).cloned());
     let state = &mut *controller.state.write();
     changed_hosts.retain(|host| state.catalog.hosts.contains_key(host));
     for host in changed_hosts {
-        let was_up = state.fleet.announced_up.remove(&host);
+        let was_up = state.fleet.announced_up.remove(&host).is_some();
         if !was_up {
             state.fleet.announced_up.insert(host.clone());
         }

@@ -8,7 +8,6 @@ use futures_util::future::join_all;
 use tidewater_api::agent::this_boot;
 use tidewater_api::wire::{base_url, http_client_with};
 use tidewater_cluster::fleet::{ControlPlane, Evidence, Place, Seat, Service, machine_of};
-use tidewater_cluster::reading::Reader;
 use tidewater_ownership::HostName;
 use tidewater_policy::power_off::control_plane::{line, one_for_each_machine};
 use tokio::net::lookup_host;
@@ -30,8 +29,8 @@ pub(crate) async fn run(controller: &Controller) {
     let client = http_client_with(&controller.security, |it| it.pool_max_idle_per_host(0));
     let mut places = BTreeMap::new();
     loop {
-        let changes = controller
-            .read_briefly(|it| (it.fleet.stamp().clock, it.fleet.attention.address_changes));
+        let changes =
+            controller.read(|it| (it.fleet.stamp().clock, it.fleet.attention.address_changes));
         let services = services(controller);
         let found = services.iter().map(|(_, address)| async {
             let place = find_place(address, *address == controller.address, places.get(address));
@@ -48,12 +47,10 @@ pub(crate) async fn run(controller: &Controller) {
         };
         if !plane.hosts().is_empty() {
             // A host that has turned out to have a seat must not pass for safe during the probe.
-            if controller
-                .read_briefly(|it| !plane.hosts().is_subset(&it.fleet.control_plane.hosts()))
-            {
+            if controller.read(|it| !plane.hosts().is_subset(&it.fleet.control_plane.hosts())) {
                 publish(controller, &plane);
             }
-            plane.probed = Some(controller.read_briefly(|it| (it.now, it.catalog.revision)));
+            plane.probed = Some(controller.read(|it| (it.now, it.catalog.revision)));
             join_all(
                 plane
                     .seats
@@ -64,7 +61,7 @@ pub(crate) async fn run(controller: &Controller) {
             plane.line = controller.read(|cluster| line(cluster, &plane));
         }
         publish(controller, &plane);
-        let is_busy = controller.read_briefly(|cluster| {
+        let is_busy = controller.read(|cluster| {
             let is_out = |host| cluster.catalog.rollouts.holding(host).is_some();
             !cluster.fleet.has_long_listened() || plane.hosts().into_iter().any(is_out)
         });
@@ -73,8 +70,8 @@ pub(crate) async fn run(controller: &Controller) {
 }
 
 fn publish(controller: &Controller, plane: &ControlPlane) {
-    if controller.read_briefly(|cluster| cluster.fleet.control_plane != *plane) {
-        controller.state.write().fleet.control_plane = plane.clone();
+    if controller.read(|cluster| *cluster.fleet.control_plane != *plane) {
+        controller.state.write().fleet.control_plane = plane.clone().into();
     }
 }
 
@@ -99,9 +96,9 @@ fn locate(
 ) -> Vec<Seat> {
     let seats = services.into_iter();
     let mut seats = Vec::from_iter(seats.map(|seat| (seat, [BTreeSet::new(), BTreeSet::new()])));
-    controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
+    controller.scan(|cluster| {
         for ((_, address), [listening, having]) in &mut seats {
-            for host in hosts {
+            for host in cluster.catalog.hosts.keys() {
                 match places[address].evidence(cluster, host) {
                     Some(Evidence::Listens) => listening.insert(host.clone()),
                     Some(Evidence::MayHave) => having.insert(host.clone()),
@@ -117,7 +114,7 @@ fn locate(
             service,
             place: places[&address].clone(),
             address,
-            hosts: controller.read_briefly(|cluster| one_for_each_machine(cluster, candidates)),
+            hosts: controller.read(|cluster| one_for_each_machine(cluster, candidates)),
             is_working: false,
         }
     };

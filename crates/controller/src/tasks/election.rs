@@ -134,10 +134,10 @@ async fn until_out_of_reach(controller: &Controller, has_made_way: &AtomicBool) 
     let is_alone = || {
         let has_followers = !controller.followers.versions().is_empty();
         has_made_way.fetch_and(!has_followers, Relaxed);
-        !has_followers && controller.read_briefly(|cluster| cluster.fleet.has_long_listened())
+        !has_followers && controller.read(|cluster| cluster.fleet.has_long_listened())
     };
     let is_justified = |complaint: &Entry| {
-        controller.read_briefly(|cluster| {
+        controller.read(|cluster| {
             let hosts = &cluster.catalog.hosts;
             let up = hosts.keys().filter(|host| cluster.is_up(host)).count();
             let names = String::from_utf8_lossy(&complaint.value);

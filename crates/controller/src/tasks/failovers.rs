@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tidewater_cluster::State;
 use tidewater_cluster::fleet::{FRESH_SECONDS, Seconds, Silence};
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::RegistryUpdate;
 use tidewater_ownership::HostName;
 use tidewater_policy::failover;
@@ -78,15 +77,10 @@ fn note_orders(State { catalog, fleet, .. }: &mut State) {
 fn automatic_orders(controller: &Controller, limit: Seconds) -> Vec<RegistryUpdate> {
     controller.state.write().fleet.notice_pause();
     let mut silent = Vec::<HostName>::new();
-    let (mut expected, unheard) = controller.read(|cluster| {
-        let unheard = (cluster.fleet.attention).unheard_since(cluster.now - FRESH_SECONDS);
-        (
-            cluster.catalog.hosts.len(),
-            Vec::from_iter(unheard.cloned()),
-        )
-    });
-    controller.read_in_slices(&unheard, |cluster, hosts| {
-        for host in hosts {
+    let mut expected = 0;
+    controller.scan(|cluster| {
+        expected = cluster.catalog.hosts.len();
+        for host in (cluster.fleet.attention).unheard_since(cluster.now - FRESH_SECONDS) {
             match cluster.is_off_on_purpose(host) {
                 true => expected -= 1,
                 false => silent.extend(cluster.is_known_down(host).then(|| host.clone())),

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_cluster::fleet::FRESH_SECONDS;
-use tidewater_cluster::reading::{Cursor, Reader};
 use tidewater_cluster::store::{HighWaterMarksEntry, RegistryUpdate};
+use tidewater_cluster::turns::Cursor;
 use tidewater_cluster::{Cluster, State};
 use tidewater_ownership::{HostName, Position};
 use tidewater_policy::disks::reclaiming;
@@ -66,10 +66,10 @@ pub(super) async fn run(controller: &Controller) {
 fn due_high_water_marks(controller: &Controller, tick: usize) -> Vec<RegistryUpdate> {
     // The next leader has only the registry to tell it whether a standby that is down has a recovery
     // point, so a standby's first high-water mark is stored at once.
-    let unmarked = Vec::from_iter(std::mem::take(&mut controller.state.write().fleet.unmarked));
+    let unmarked = std::mem::take(&mut controller.state.write().fleet.unmarked);
     let (mut due, mut still_unmarked) = (BTreeSet::new(), Vec::new());
-    controller.read_in_slices(&unmarked, |cluster, disks| {
-        for record in cluster.catalog.records(disks) {
+    controller.scan(|cluster| {
+        for record in cluster.catalog.records(&unmarked) {
             let standbys = record.standby_locations();
             for at in standbys.filter(|at| cluster.stored_high_water_mark(at).is_none()) {
                 still_unmarked.push(record.id);
@@ -91,14 +91,10 @@ fn due_high_water_marks(controller: &Controller, tick: usize) -> Vec<RegistryUpd
                 .cloned(),
         );
     });
-    let mut updates = Vec::new();
-    controller.read_in_slices(&Vec::from_iter(due), |cluster, hosts| {
-        let registered = hosts
-            .iter()
-            .filter(|host| cluster.catalog.hosts.contains_key(host));
-        updates.extend(registered.filter_map(|host| store_high_water_marks(cluster, host)));
-    });
-    updates
+    controller.scan(|cluster| {
+        let registered = (due.iter()).filter(|host| cluster.catalog.hosts.contains_key(*host));
+        Vec::from_iter(registered.filter_map(|host| store_high_water_marks(cluster, host)))
+    })
 }
 
 fn forget_ended_moves(State { catalog, fleet, .. }: &mut State) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use tidewater_cluster::reading::in_turn;
+use tidewater_cluster::turns::in_turn;
 use tidewater_policy::moves::rack_grants;
 use tokio::time::{Instant, sleep, timeout};
 

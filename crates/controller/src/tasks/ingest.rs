@@ -1,8 +1,7 @@
-//! Applies the hosts' reports, many in one hold of the write lock.
+//! Applies the hosts' reports, one after another.
 //!
-//! Waiting for that lock blocks a thread. If each report's handler took the lock itself, a large
-//! fleet would leave no thread to renew the leader's lease, and the controller would slow down just
-//! when it had fallen behind.
+//! If each report's handler did that itself, a burst of reports would have every thread wait for its turn, and would
+//! leave none to renew the leader's lease.
 
 use tidewater_api::agent::{Receipt, Report};
 use tidewater_cluster::State;
@@ -14,7 +13,7 @@ use tidewater_policy::{capacity, reminders, roll_call};
 
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
-use crate::state_lock::lengthy;
+use crate::live_state::lengthy;
 
 /// In a larger fleet, hosts with idle standbys report once a second and not twice. That halves the
 /// controllers' load, and adds up to half a second to an idle disk's lag (`journal/scale.md`).
@@ -29,7 +28,7 @@ pub(super) async fn run(controller: &Controller) {
     }
 }
 
-fn receive_all(controller: &Controller) {
+pub(super) fn receive_all(controller: &Controller) {
     let mut state = controller.state.write();
     let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
     for waiting in waiting {

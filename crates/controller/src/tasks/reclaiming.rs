@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_cluster::fleet::Seconds;
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::RegistryUpdate;
 use tidewater_ownership::HostName;
 use tidewater_policy::disks::reclaiming::discards;
@@ -29,13 +28,13 @@ pub(crate) async fn run(controller: &Controller) {
             RETRY_INTERVAL
         };
         timeout(patience, suspects.added.notified()).await.ok();
-        let now = controller.read_briefly(|cluster| cluster.now);
+        let now = controller.read(|cluster| cluster.now);
         for host in std::mem::take(&mut *suspects.hosts.lock()) {
             short_since.entry(host).or_insert(now);
         }
         let (hosts, mut updates) = (Vec::from_iter(std::mem::take(&mut short_since)), Vec::new());
-        controller.read_in_slices(&hosts, |cluster, hosts| {
-            for (host, since) in hosts {
+        controller.read(|cluster| {
+            for (host, since) in &hosts {
                 let discards = discards(cluster, host, *since);
                 let is_held_back = |it: &RegistryUpdate| it.why_held_back().is_some();
                 if (discards.as_ref()).is_none_or(|all| all.iter().any(is_held_back)) {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
 use crate::exposure;
-use crate::state_lock::lengthy;
+use crate::live_state::lengthy;
 use crate::store::RETRY_DELAY;
 
 /// How often the registry is asked whether it has started cold, which costs two small reads. The
@@ -77,7 +77,7 @@ fn begins_another_run(controller: &Controller, change: &Change) -> bool {
     let json = (change.value.as_ref()).filter(|_| change.key == Generation::key(Generation::ID));
     let next = json.and_then(|json| serde_json::from_slice::<Generation>(json).ok());
     next.is_some_and(|next| {
-        controller.read_briefly(|cluster| {
+        controller.read(|cluster| {
             (cluster.catalog.generation.as_ref()).is_some_and(|it| it.identity != next.identity)
         })
     })
@@ -131,7 +131,7 @@ async fn load(controller: &Controller) -> Result<Watch, Interruption> {
     Ok(controller.store.registry.watch("", listing.revision))
 }
 
-/// Applies each transaction in one hold of the lock, so that no reader sees part of one.
+/// Applies each transaction as one change, so that no reader sees part of one.
 fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> {
     let mut state = controller.state.write();
     for transaction in changes.chunk_by(|change, next| change.revision == next.revision) {

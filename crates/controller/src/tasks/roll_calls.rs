@@ -14,7 +14,7 @@ use crate::controller::Controller;
 /// The shortest pause between two rounds. It is a judgement: a guest may be waiting for the next
 /// one.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
-/// How many disks are settled in one hold of the lock, and in one transaction. A disk takes up to
+/// How many disks are settled in one change of the state, and in one transaction. A disk takes up to
 /// three of the transaction's writes, and the head key takes one.
 const DISKS_AT_ONCE: usize = (Transaction::OPERATIONS_MAX - 1) / 3;
 
@@ -25,7 +25,7 @@ pub(crate) async fn run(controller: &Controller) {
         if let Err(error) = run_round(controller).await {
             tracing::warn!(%error, "cannot hold the roll calls");
         }
-        // A round over a whole fleet is long, and must leave the lock free for the hosts' reports.
+        // A round over a whole fleet is long, and must leave time for the hosts' reports.
         sleep(started.elapsed().clamp(ROUND_INTERVAL, 10 * ROUND_INTERVAL)).await;
     }
 }

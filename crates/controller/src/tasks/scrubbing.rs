@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use jiff::SignedDuration;
 use tidewater_api::agent::{HostTask, ScrubSlice};
-use tidewater_cluster::reading::{Cursor, Reader};
 use tidewater_cluster::store::RegistryUpdate;
+use tidewater_cluster::turns::Cursor;
 use tidewater_ownership::DiskId;
 use tidewater_policy::standbys::scrubbing::{self, Candidate};
 use tokio::time::{Instant, sleep};
@@ -94,8 +94,8 @@ impl Scrubber<'_> {
         let mut candidates = Vec::new();
         let mut disks = std::mem::take(&mut self.freed);
         disks.extend(controller.read(|it| self.cursor.next(&it.catalog.index.live)));
-        controller.read_in_slices(&Vec::from_iter(disks), |cluster, disks| {
-            let records = cluster.catalog.records(disks);
+        controller.scan(|cluster| {
+            let records = cluster.catalog.records(&disks);
             let records = records.filter(|record| !self.postponed.contains_key(&record.id));
             candidates
                 .extend(records.filter_map(|it| scrubbing::candidate(cluster, it, self.interval)));

@@ -25,10 +25,9 @@ pub(crate) async fn run(controller: &Controller) {
         let first_look = *first_look.get_or_insert(now);
         let (former, mut messages) = (std::mem::take(&mut unchanged), BTreeMap::new());
         for id in ids {
-            let counted = Tally::in_slices(controller, &id).map(|(_, tally)| tally);
-            let seen = controller.read(|cluster| {
+            let seen = controller.scan(|cluster| {
                 let intent = cluster.catalog.intents.get(&id)?;
-                let tally = counted.unwrap_or_else(|| Tally::whole(cluster, intent));
+                let tally = Tally::of(cluster, intent);
                 let progress = progress_from(cluster, intent, &tally);
                 // A guest's writes are sent to a ready move too, and are no progress.
                 let is_ready = |it: &Move| it.state == MoveState::Ready;

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use tidewater_api::Space;
 use tidewater_api::metrics::Scrape;
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::{Cluster, has_drives};
 use tidewater_ownership::HostName;
 use tidewater_planner::DriveKey;
@@ -60,27 +59,30 @@ pub(crate) fn drive_spaces(cluster: &Cluster, host: &HostName) -> BTreeMap<Drive
 pub struct FleetSpace(BTreeMap<&'static str, f64>);
 
 impl FleetSpace {
-    pub fn measure(reader: &impl Reader) -> Self {
+    pub fn measure(cluster: &Cluster) -> Self {
         let mut sums = Self::default();
-        reader.read_in_slices(&reader.host_names(), |cluster, hosts| {
-            for host in hosts.iter().filter(|host| cluster.is_up(host)) {
-                let space = host_space(cluster, host);
-                for (kind, bytes) in [
-                    (
-                        "capacity",
-                        cluster.host_status(host).map_or(0, |it| it.capacity_bytes),
-                    ),
-                    ("used", space.used_bytes),
-                    ("reclaimable", space.reclaimable_bytes),
-                    ("promised", space.promised_bytes),
-                    ("reserved", space.reserved_bytes),
-                    ("room", space.room_bytes),
-                    ("provisioned", space.provisioned_bytes),
-                ] {
-                    *sums.0.entry(kind).or_default() += bytes as f64;
-                }
+        for host in cluster
+            .catalog
+            .hosts
+            .keys()
+            .filter(|host| cluster.is_up(host))
+        {
+            let space = host_space(cluster, host);
+            for (kind, bytes) in [
+                (
+                    "capacity",
+                    cluster.host_status(host).map_or(0, |it| it.capacity_bytes),
+                ),
+                ("used", space.used_bytes),
+                ("reclaimable", space.reclaimable_bytes),
+                ("promised", space.promised_bytes),
+                ("reserved", space.reserved_bytes),
+                ("room", space.room_bytes),
+                ("provisioned", space.provisioned_bytes),
+            ] {
+                *sums.0.entry(kind).or_default() += bytes as f64;
             }
-        });
+        }
         sums
     }
 

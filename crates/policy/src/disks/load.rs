@@ -176,7 +176,7 @@ pub fn busiest(
     let is_chosen = |disk| chosen.as_ref().is_none_or(|it| it.contains(disk));
     // The cluster's lock is held, so the fleet is walked only once, and nothing is hashed.
     let (mut guests, mut requests, mut bytes) = (Vec::new(), 0.0, 0_u64);
-    for (host, status) in &cluster.fleet.hosts {
+    for (host, status) in cluster.fleet.hosts.iter() {
         for (disk, part) in status
             .activities
             .of(period)

@@ -52,7 +52,7 @@ pub fn scope<'a>(cluster: &'a Cluster, intent: &'a Intent) -> Box<dyn Iterator<I
             let noted = || catalog.homes.of_intent(source_of_homes(cluster, intent));
             let moved = [of, &intent.id].map(|id| catalog.index.evacuated.get(id));
             let disks = (noted().flat_map(|(_, it)| it.disks.keys()))
-                .chain(moved.into_iter().flatten().flat_map(BTreeMap::keys));
+                .chain(moved.into_iter().flatten().flat_map(|it| it.keys()));
             let machines = noted().flat_map(|(_, it)| it.machines.keys().cloned());
             Box::new(
                 (catalog.records(disks).map(|it| Group::of(it))).chain(machines.map(Group::Vm)),

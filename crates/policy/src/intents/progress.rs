@@ -58,7 +58,7 @@ impl<'a> RemainingWork<'a> {
 
 /// How far `intent` has got.
 pub(crate) fn progress(cluster: &Cluster, intent: &Intent) -> Progress {
-    progress_from(cluster, intent, &Tally::whole(cluster, intent))
+    progress_from(cluster, intent, &Tally::of(cluster, intent))
 }
 
 /// The same, from the `tally` of all its groups.

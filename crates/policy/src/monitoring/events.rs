@@ -213,7 +213,7 @@ pub fn announce_move(state: &mut State, id: MoveId, move_state: MoveState) {
 pub fn set_alerts(state: &mut State, mut firing: Firing, judged: &BTreeSet<AlertKey>) {
     let cluster = state.current();
     let planned = Vec::from_iter(firing.messages.keys().map(|key| is_planned(&cluster, key)));
-    let mut former = std::mem::take(&mut state.fleet.alerts);
+    let mut former = std::mem::take(&mut *state.fleet.alerts);
     for ((key, message), is_planned) in firing.messages.into_iter().zip(planned) {
         let before = former.remove(&key);
         let (kind, disk, host) = key.clone();

@@ -54,7 +54,7 @@ impl Silences {
         let has_just_returned = |host: &HostName| {
             (cluster.host_status(host)).is_some_and(|it| now - it.up_since < FRESH_SECONDS)
         };
-        let mut groups = cluster.fleet.silent_groups.clone();
+        let mut groups = SilentGroups::clone(&cluster.fleet.silent_groups);
         groups.retain(|_, group| {
             let before = group.hosts.len();
             (group.hosts).retain(|it| silent.contains(it) || has_just_returned(it));
@@ -170,7 +170,7 @@ pub fn raise(cluster: &Cluster, firing: &mut Firing) -> SilentGroups {
 
 /// The alerts that are firing, with those for which a group's stands in. Each of those has its group's time.
 pub fn unfolded(cluster: &Cluster) -> Vec<Alert> {
-    let mut all = cluster.fleet.alerts.clone();
+    let mut all = BTreeMap::clone(&cluster.fleet.alerts);
     for (rack, group) in &cluster.fleet.silent_groups {
         let first = (rack.as_ref()).and_then(|it| cluster.catalog.index.hosts.in_rack(it).next());
         let own = all.get(&(AlertKind::HostsSilent, None, first.cloned()));

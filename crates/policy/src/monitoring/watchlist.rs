@@ -6,19 +6,21 @@
 use std::collections::BTreeSet;
 
 use tidewater_cluster::fleet::{OVERDUE_SECONDS, ROUTINE_LAG_SECONDS};
-use tidewater_cluster::reading::{ITEMS_PER_HOLD, in_turn};
+use tidewater_cluster::turns::{ITEMS_PER_TURN, in_turn};
 use tidewater_cluster::{Cluster, State};
 use tidewater_ownership::{DiskId, HostName};
 
+use super::{check_hosts, check_standbys};
 use crate::facts::standbys;
 use crate::firing::Firing;
+use crate::placement::check_rules;
 
 /// What one check looks at besides its hosts.
 #[derive(Debug, Default)]
 pub struct Watchlist {
-    pub protected: BTreeSet<DiskId>,
+    protected: BTreeSet<DiskId>,
     /// The VMs that have rules.
-    pub vms: BTreeSet<String>,
+    vms: BTreeSet<String>,
     /// The owners whose reports do not vouch for their standbys.
     doubtful: Vec<HostName>,
 }
@@ -27,9 +29,9 @@ pub struct Watchlist {
 pub fn take_hosts(state: &mut State, number: usize) -> Vec<HostName> {
     let overdue = state.fleet.now() - OVERDUE_SECONDS;
     let attention = &mut state.fleet.attention;
-    let mut hosts = std::mem::take(&mut attention.for_alerts);
+    let mut hosts = BTreeSet::from_iter(std::mem::take(&mut attention.for_alerts));
     hosts.extend(attention.unheard_since(overdue).cloned());
-    hosts.extend(in_turn(state.catalog.index.hosts.all(), ITEMS_PER_HOLD, number).cloned());
+    hosts.extend(in_turn(state.catalog.index.hosts.all(), ITEMS_PER_TURN, number).cloned());
     for (_, disk, host) in state.fleet.alerts.keys() {
         let record = disk.as_ref().and_then(|it| state.catalog.named(it));
         hosts.extend(host.iter().chain(record.map(|it| &it.owner.host)).cloned());
@@ -38,7 +40,21 @@ pub fn take_hosts(state: &mut State, number: usize) -> Vec<HostName> {
 }
 
 impl Watchlist {
-    pub fn add(&mut self, cluster: &Cluster, host: &HostName) {
+    /// Checks `hosts`, and the standbys and the VMs in which they have a part.
+    pub fn check(cluster: &Cluster, hosts: &[HostName], firing: &mut Firing) -> Self {
+        let mut list = Self::default();
+        hosts.iter().for_each(|host| list.add(cluster, host));
+        check_hosts(cluster, hosts, firing);
+        check_standbys(
+            cluster,
+            &Vec::from_iter(list.protected.iter().copied()),
+            firing,
+        );
+        check_rules(cluster, &Vec::from_iter(list.vms.iter().cloned()), firing);
+        list
+    }
+
+    fn add(&mut self, cluster: &Cluster, host: &HostName) {
         let catalog = cluster.catalog;
         let has_rules = |vm: &&String| catalog.rules.of_vm(vm).is_some();
         let machines = catalog.machines.concerning(host).map(|(vm, _)| vm);

@@ -27,7 +27,7 @@ pub fn refusal(name: impl Display, host: &HostName, why: &Unfit) -> ApiError {
 
 /// Refuses an `update` that sends `vm` to `host` against its rules.
 ///
-/// A plan is made outside the lock, and requests are decided side by side. So the update also writes the entry
+/// A plan is made from an earlier view, and requests are decided side by side. So the update also writes the entry
 /// of the VM's group. Of two that were each decided without the other, one then conflicts.
 pub fn arrive(
     cluster: &Cluster,

@@ -7,7 +7,7 @@ use tidewater_ownership::HostName;
 
 use crate::checks::expect_vm;
 
-/// Each placement of a member looks at all the others, under the lock. The limit is a judgement.
+/// Each placement of a member looks at all the others. The limit is a judgement.
 const MEMBERS_MAX: usize = 256;
 
 /// The update that makes these `changes` to the labels of `host`, and the host's new entry.

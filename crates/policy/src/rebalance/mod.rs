@@ -3,7 +3,6 @@
 
 pub mod view;
 
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::{Intent, Producer, Put};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 
@@ -20,8 +19,8 @@ pub struct Plan {
 
 impl Plan {
     /// Surveys the cluster, and chooses the moves.
-    pub fn make(reader: &impl Reader) -> Self {
-        let survey = Survey::take(reader, &Default::default(), &Default::default());
+    pub fn make(cluster: &Cluster) -> Self {
+        let survey = Survey::take(cluster, &Default::default(), &Default::default());
         let chosen = tidewater_schedule::rebalance(survey.fleet.clone(), &survey);
         Self {
             id: new_evacuation_id(),

@@ -3,7 +3,6 @@
 use tidewater_api::{
     EvacuationState, Move, MoveState, RebalancedHost, Rebalancing, RebalancingStep,
 };
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::{MoveEntry, Producer, Put};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_schedule::Reason;
@@ -53,44 +52,38 @@ fn step(
 }
 
 /// What `plan` would do.
-pub fn planned(reader: &impl Reader, plan: &Plan) -> Rebalancing {
+pub fn planned(cluster: &Cluster, plan: &Plan) -> Rebalancing {
     let (Plan { survey, chosen, .. }, mut shown) = (plan, empty(&plan.id));
-    reader.read_in_slices(
-        &Vec::from_iter(plan.puts().zip(&chosen.moves)),
-        |cluster, puts| {
-            for (put, (order, reason)) in puts {
-                let from = survey
-                    .name(survey.fleet.groups[order.slot.group].places[order.slot.place].host);
-                let to = survey.name(order.to);
-                let note = match reason {
-                    Reason::BrokenRule => format!("it breaks a rule on {from}"),
-                    Reason::SharedRack => format!("{from} is in the rack of its owner"),
-                    Reason::FullHost => format!("{from} is too full"),
-                    Reason::EmptyHost => format!("{to} is much emptier than {from}"),
-                };
-                shown
-                    .steps
-                    .extend(step(cluster, put, EvacuationState::Planned, Some(note)));
-                for record in put.group.records(cluster.catalog) {
-                    let bytes_remaining = cluster.bytes_of_data(&record.owner);
-                    if put.owner.is_some() && record.owner.host != to {
-                        let job = show_move(
-                            cluster,
-                            &MoveEntry::new(record, new_move(record, &to), None),
-                        );
-                        shown.moves.push(Move {
-                            state: MoveState::Queued,
-                            bytes_remaining,
-                            ..job
-                        });
-                    } else if put.owner.is_some() || record.standby.is_none() {
-                        continue;
-                    }
-                    shown.bytes_remaining = shown.bytes_remaining.saturating_add(bytes_remaining);
-                }
+    for (put, (order, reason)) in plan.puts().zip(&chosen.moves) {
+        let from = survey.name(survey.fleet.groups[order.slot.group].places[order.slot.place].host);
+        let to = survey.name(order.to);
+        let note = match reason {
+            Reason::BrokenRule => format!("it breaks a rule on {from}"),
+            Reason::SharedRack => format!("{from} is in the rack of its owner"),
+            Reason::FullHost => format!("{from} is too full"),
+            Reason::EmptyHost => format!("{to} is much emptier than {from}"),
+        };
+        shown
+            .steps
+            .extend(step(cluster, &put, EvacuationState::Planned, Some(note)));
+        for record in put.group.records(cluster.catalog) {
+            let bytes_remaining = cluster.bytes_of_data(&record.owner);
+            if put.owner.is_some() && record.owner.host != to {
+                let job = show_move(
+                    cluster,
+                    &MoveEntry::new(record, new_move(record, &to), None),
+                );
+                shown.moves.push(Move {
+                    state: MoveState::Queued,
+                    bytes_remaining,
+                    ..job
+                });
+            } else if put.owner.is_some() || record.standby.is_none() {
+                continue;
             }
-        },
-    );
+            shown.bytes_remaining = shown.bytes_remaining.saturating_add(bytes_remaining);
+        }
+    }
     let changed = chosen
         .fills
         .iter()

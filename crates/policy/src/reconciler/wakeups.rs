@@ -21,7 +21,7 @@ pub fn of_change(cluster: &Cluster, change: &CatalogChange) -> Vec<Subject> {
             let after = catalog.disks.get(id).map(|it| &it.value);
             for record in before.as_deref().into_iter().chain(after) {
                 subjects.push(Subject::Group(Group::of(record)));
-                let removed = record.hosts().filter(|it| !catalog.hosts.contains_key(it));
+                let removed = record.hosts().filter(|it| !catalog.hosts.contains_key(*it));
                 subjects.extend(removed.cloned().map(Subject::Host));
             }
         }

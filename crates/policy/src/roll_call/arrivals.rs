@@ -51,7 +51,7 @@ pub fn store_arrivals(
     if has_arrived {
         // The clock helps to find a number above those that a rollback has lost.
         let now = jiff::Timestamp::now().as_millisecond().unsigned_abs();
-        let last = catalog.index.arrivals.last().map(|(number, _)| *number);
+        let last = catalog.index.arrivals.get_max().map(|(number, _)| *number);
         let remembered = forgotten_arrivals(catalog, report).map(|arrival| arrival.number);
         let next = remembered.chain(last).max().map_or(0, |last| last + 1);
         update = update.put(host, &ArrivalEntry(now.max(next)));
@@ -74,7 +74,11 @@ pub fn arrivals_for(catalog: &Catalog, host: &HostName, report: &Report) -> Vec<
     let latest = all.iter().rev().take(LATEST_ARRIVALS).take_while(is_news);
     let mut wanted = BTreeSet::from_iter(latest);
     if newest.is_none() {
-        let earlier = last_of(host).map(|own| all.range(..=own).rev().take(1 + EARLIER_ARRIVALS));
+        let earlier = last_of(host).map(|own| {
+            all.range::<_, (u64, HostName)>(..=own)
+                .rev()
+                .take(1 + EARLIER_ARRIVALS)
+        });
         wanted.extend(earlier.into_iter().flatten());
         // An arrival that a later one has replaced must not take the place of one that counts.
         wanted.extend(known.iter().filter_map(|arrival| last_of(&arrival.host)));

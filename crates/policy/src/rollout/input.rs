@@ -1,97 +1,64 @@
 //! Tells the scheduler how far a rollout has got.
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
 
 use tidewater_api::EvacuationState;
-use tidewater_cluster::reading::Reader;
-use tidewater_cluster::store::Group;
 use tidewater_cluster::store::rollouts::{JourneyEntry, Stage, Stored};
-use tidewater_cluster::{ApiResult, Cluster, clock};
+use tidewater_cluster::{Cluster, clock};
 use tidewater_ownership::HostName;
 use tidewater_schedule::{Limits, Waves};
 
 use super::facts::{draft, facts};
 use super::puts;
-use super::source::Source;
 use crate::power_off::control_plane;
 use crate::schedule::{Journey, Roll};
 
-/// How many journeys are copied in one hold of the lock. It is a judgement.
-const JOURNEYS_PER_HOLD: usize = 2048;
 /// A host that is held up for less than this may only be syncing, and is no reason to change a plan. It is a judgement.
 const HELD_UP_SECONDS_MIN: f64 = 5.0;
 
-/// Reads in slices. A host may move on meanwhile, and that calls for another round.
-pub fn gather(reader: &impl Reader, source: Source) -> ApiResult<Roll> {
-    let (mut hosts, mut journeys) = (Vec::new(), journeys(reader, source)?);
-    source.read_each_host(reader, |cluster, rollout, host| {
-        hosts.push((host.clone(), stage(cluster, rollout, host)))
-    })?;
-    let mut hosts = BTreeMap::from_iter(hosts);
-    source.read(reader, |cluster, rollout| {
-        for (group, (intent, put)) in puts::of(cluster, rollout) {
-            if let Some(journey) = journeys.get_mut(group)
-                && intent.state != EvacuationState::Completed
-            {
-                (journey.owner_to, journey.standby_to) = (put.owner.clone(), put.standby.clone());
-            }
+pub fn gather(cluster: &Cluster, rollout: Stored) -> Roll {
+    let hosts = rollout.parts.roster.iter();
+    let mut hosts = BTreeMap::from_iter(hosts.map(|it| (it.clone(), stage(cluster, rollout, it))));
+    let journeys = rollout.parts.journeys.iter();
+    let mut journeys =
+        BTreeMap::from_iter(journeys.filter_map(|(group, it)| Some((group.clone(), journey(it)?))));
+    for (group, (intent, put)) in puts::of(cluster, rollout) {
+        if let Some(journey) = journeys.get_mut(group)
+            && intent.state != EvacuationState::Completed
+        {
+            (journey.owner_to, journey.standby_to) = (put.owner.clone(), put.standby.clone());
         }
-        let (options, draft) = (&rollout.entry.options, draft(cluster, rollout));
-        for (host, soak) in &draft.waves().soaking {
-            let seconds_left = -clock::age(soak.until).as_secs_f64();
-            hosts.insert(
-                host.clone(),
-                tidewater_schedule::Stage::Soaking { seconds_left },
-            );
-        }
-        Roll {
-            hosts,
-            journeys,
-            limits: Limits {
-                max_out: options.max_out,
-                max_down: options.down_max(),
-                max_out_per_rack: rollout.entry.safeguards.max_out_per_rack,
-                keep_standbys: options.keep_standbys,
-                go_home: options.returns,
-            },
-            waves: Waves {
-                ends: draft.waves().ends.clone(),
-                soak_seconds: draft.soak().as_secs_f64(),
-            },
-            may_start: draft.closure().is_none(),
-            quorums: cluster.fleet.control_plane.quorums(),
-            reboot_seconds: patch_seconds(cluster, rollout),
-            seconds_down: rollout
-                .seconds_down()
-                .map(|(host, it)| (host.clone(), it))
-                .collect(),
-            seconds_held_up: seconds_held_up(cluster, rollout),
-        }
-    })
-}
-
-fn journeys(reader: &impl Reader, source: Source) -> ApiResult<BTreeMap<Group, Journey>> {
-    let mut journeys = Vec::<(Group, Option<Journey>)>::new();
-    loop {
-        let before = journeys.len();
-        let after = journeys
-            .last()
-            .map_or(Unbounded, |(group, _)| Excluded(group.clone()));
-        source.read(reader, |_, rollout| {
-            let slice = rollout
-                .parts
-                .journeys
-                .range((after, Unbounded))
-                .take(JOURNEYS_PER_HOLD);
-            journeys.extend(slice.map(|(group, it)| (group.clone(), journey(it))));
-        })?;
-        if journeys.len() - before < JOURNEYS_PER_HOLD {
-            let open = journeys
-                .into_iter()
-                .filter_map(|(group, it)| Some((group, it?)));
-            return Ok(open.collect());
-        }
+    }
+    let (options, draft) = (&rollout.entry.options, draft(cluster, rollout));
+    for (host, soak) in &draft.waves().soaking {
+        let seconds_left = -clock::age(soak.until).as_secs_f64();
+        hosts.insert(
+            host.clone(),
+            tidewater_schedule::Stage::Soaking { seconds_left },
+        );
+    }
+    Roll {
+        hosts,
+        journeys,
+        limits: Limits {
+            max_out: options.max_out,
+            max_down: options.down_max(),
+            max_out_per_rack: rollout.entry.safeguards.max_out_per_rack,
+            keep_standbys: options.keep_standbys,
+            go_home: options.returns,
+        },
+        waves: Waves {
+            ends: draft.waves().ends.clone(),
+            soak_seconds: draft.soak().as_secs_f64(),
+        },
+        may_start: draft.closure().is_none(),
+        quorums: cluster.fleet.control_plane.quorums(),
+        reboot_seconds: patch_seconds(cluster, rollout),
+        seconds_down: rollout
+            .seconds_down()
+            .map(|(host, it)| (host.clone(), it))
+            .collect(),
+        seconds_held_up: seconds_held_up(cluster, rollout),
     }
 }
 

@@ -5,14 +5,12 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::RolloutState;
 use tidewater_cluster::fleet::{Hindrance, Outlook};
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::rollouts::{Stage, Stored};
-use tidewater_cluster::{ApiResult, Cluster, clock};
+use tidewater_cluster::{Cluster, clock};
 use tidewater_ownership::{DiskRecord, HostName};
 
 use super::facts::facts;
 use super::puts;
-use super::source::Source;
 use crate::power_off::{self, Obstacle, control_plane};
 use crate::schedule::Next;
 use crate::views;
@@ -21,10 +19,10 @@ use crate::views;
 const WORKER_TIMEOUT: SignedDuration = SignedDuration::from_secs(10);
 
 /// Adds what only the reports show to what the scheduler has found.
-pub fn outlook(reader: &impl Reader, source: Source, next: Next) -> ApiResult<Outlook> {
+pub fn outlook(cluster: &Cluster, rollout: Stored, next: Next) -> Outlook {
     let (mut foreseen, mut hindrances) = (next.blocked, BTreeMap::new());
-    foreseen.extend(source.read(reader, puts::hindrances)?);
-    source.read_each_host(reader, |cluster, rollout, host| {
+    foreseen.extend(puts::hindrances(cluster, rollout));
+    for host in rollout.parts.roster.iter() {
         let stage = rollout.turn(host).stage;
         let held = held_move(cluster, rollout, host);
         let foreseen = foreseen
@@ -63,12 +61,12 @@ pub fn outlook(reader: &impl Reader, source: Source, next: Next) -> ApiResult<Ou
                 },
             );
         }
-    })?;
-    Ok(Outlook {
+    }
+    Outlook {
         at: Timestamp::now(),
         forecast: next.forecast,
         hindrances,
-    })
+    }
 }
 
 /// A move to or from `host` that waits for its operator. The scheduler takes every move to end by itself.

@@ -6,7 +6,6 @@ use jiff::{SignedDuration, Timestamp};
 use tidewater_api::window::after_open_for;
 use tidewater_api::{Rollout, RolloutHost, RolloutHostState, RolloutState, Safeguards, TurnTimes};
 use tidewater_cluster::fleet::Outlook;
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::rollouts::{Stage, Stored};
 use tidewater_cluster::{ApiResult, Cluster};
 use tidewater_ownership::HostName;
@@ -14,16 +13,19 @@ use tidewater_ownership::HostName;
 use super::facts::facts;
 use super::machine::Draft;
 use super::puts;
-use super::source::Source;
 use crate::facts::bottleneck;
 
 /// A stored rollout. The `brief` form has only the hosts that are out, soak, have failed or are blocked.
-pub fn show(reader: &impl Reader, id: &str, brief: bool) -> ApiResult<Rollout> {
-    let outlook = reader.read_briefly(|cluster| cluster.fleet.rollouts.get(id).cloned());
-    match brief {
-        true => Source::Id(id).read(reader, summary),
-        false => whole(reader, Source::Id(id), outlook.as_deref()),
-    }
+pub fn show(cluster: &Cluster, id: &str, brief: bool) -> ApiResult<Rollout> {
+    let rollout = cluster.catalog.rollouts.get(id)?;
+    Ok(match brief {
+        true => summary(cluster, rollout),
+        false => whole(
+            cluster,
+            rollout,
+            cluster.fleet.rollouts.get(id).map(|it| &**it),
+        ),
+    })
 }
 
 /// The brief form of a stored rollout.
@@ -35,26 +37,10 @@ pub fn summary(cluster: &Cluster, rollout: Stored) -> Rollout {
     )
 }
 
-/// All turns are read at one instant, so that the answer never seems to break a limit. The rest takes no lock.
-pub fn whole(
-    reader: &impl Reader,
-    source: Source,
-    outlook: Option<&Outlook>,
-) -> ApiResult<Rollout> {
-    let (mut shown, roster, windows, turns) = source.read(reader, |cluster, rollout| {
-        let turns = rollout
-            .parts
-            .turns
-            .iter()
-            .map(|(host, it)| (host.clone(), (it.stage, it.times)));
-        (
-            brief(cluster, rollout, outlook),
-            rollout.parts.roster.clone(),
-            rollout.windows(),
-            Vec::from_iter(turns),
-        )
-    })?;
-    let (turns, now) = (BTreeMap::from_iter(turns), Timestamp::now());
+/// A rollout with all its hosts.
+pub fn whole(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollout {
+    let mut shown = brief(cluster, rollout, outlook);
+    let (windows, now) = (rollout.windows(), Timestamp::now());
     let mut notable = BTreeMap::from_iter(
         shown
             .hosts
@@ -68,7 +54,7 @@ pub fn whole(
     let expected =
         BTreeMap::from_iter(expected.map(|(host, out, down, back)| (host, [*out, *down, *back])));
     let host = |name: &HostName| {
-        let (stage, times) = turns.get(name).copied().unwrap_or_default();
+        let (stage, times) = (rollout.turn(name).stage, rollout.turn(name).times);
         let due = |past: Option<Timestamp>, index: usize| {
             let seconds = expected
                 .get(name)
@@ -86,8 +72,8 @@ pub fn whole(
                 .unwrap_or_else(|| plain_host(name, stage, times))
         }
     };
-    shown.hosts = roster.iter().map(host).collect();
-    Ok(shown)
+    shown.hosts = rollout.parts.roster.iter().map(host).collect();
+    shown
 }
 
 fn duration(seconds: f64) -> Option<SignedDuration> {

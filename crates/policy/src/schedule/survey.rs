@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use tidewater_cluster::Cluster;
-use tidewater_cluster::reading::Reader;
 use tidewater_cluster::store::Group;
 use tidewater_ownership::HostName;
 use tidewater_planner::{ASSUMED_UPLINK, Compute, Ledger, Traits};
@@ -63,30 +62,28 @@ pub(super) fn signed(bytes: u64) -> i64 {
 
 impl Survey {
     pub fn take(
-        reader: &impl Reader,
+        cluster: &Cluster,
         stages: &BTreeMap<HostName, Stage>,
         journeys: &BTreeMap<Group, Journey>,
     ) -> Self {
-        let names = &reader.host_names();
+        let names = cluster.catalog.index.hosts.all();
         let context = Context {
             names,
             stages,
             journeys,
         };
         let mut this = Self::default();
-        // The hosts are read last, so that the room of a move which begins meanwhile is not given away again.
-        reader.read_in_slices(&all_groups(reader, names), |cluster, keys| {
-            for (group, facts) in keys.iter().filter_map(|key| context.group(cluster, key)) {
-                this.fleet.groups.push(group);
-                this.groups.push(facts);
-            }
-        });
+        for (group, facts) in all_groups(cluster)
+            .iter()
+            .filter_map(|key| context.group(cluster, key))
+        {
+            this.fleet.groups.push(group);
+            this.groups.push(facts);
+        }
         let (mut racks, mut ledgers) = (BTreeMap::new(), Vec::new());
-        reader.read_in_slices(names, |cluster, names| {
-            for name in names {
-                ledgers.push(this.add_host(cluster, name, context.stage(name), &mut racks));
-            }
-        });
+        for name in names {
+            ledgers.push(this.add_host(cluster, name, context.stage(name), &mut racks));
+        }
         (0..this.groups.len()).for_each(|group| this.relate(group, &mut ledgers));
         for ((host, facts), ledger) in this
             .fleet
@@ -192,18 +189,13 @@ impl Survey {
     }
 }
 
-/// Every group that has a disk on one of `hosts`, in order.
-fn all_groups(reader: &impl Reader, hosts: &[HostName]) -> Vec<Group> {
+/// Every group that has a disk on a registered host, in order.
+fn all_groups(cluster: &Cluster) -> Vec<Group> {
     let mut groups = Vec::new();
-    reader.read_in_slices(hosts, |cluster, hosts| {
-        for host in hosts {
-            let owned = cluster
-                .catalog
-                .on_host(host)
-                .filter(|it| it.owner.host == *host);
-            groups.extend(owned.map(|record| Group::of(record)));
-        }
-    });
+    for host in cluster.catalog.hosts.keys() {
+        let owned = (cluster.catalog.on_host(host)).filter(|it| it.owner.host == *host);
+        groups.extend(owned.map(|record| Group::of(record)));
+    }
     groups.sort_unstable();
     groups.dedup();
     groups

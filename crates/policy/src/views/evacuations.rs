@@ -37,11 +37,7 @@ fn latest_moves<'a>(
 
 /// An operator's intent as the API shows it.
 pub fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
-    evacuation_from(cluster, entry, &Tally::whole(cluster, entry))
-}
-
-/// The same, from the `tally` of all its groups.
-pub fn evacuation_from(cluster: &Cluster, entry: &Intent, tally: &Tally) -> Evacuation {
+    let tally = &Tally::of(cluster, entry);
     let progress = progress_from(cluster, entry, tally);
     let machines = tally.machines.iter().filter(|_| entry.is_active());
     let other_moves = (tally.other_moves.iter()).filter_map(|id| cluster.catalog.moves.get(id));

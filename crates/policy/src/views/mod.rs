@@ -11,7 +11,7 @@ mod vms;
 pub(crate) use self::disks::explain;
 pub use self::disks::{disk, uri};
 pub(crate) use self::drives::{drive_alert, drives};
-pub use self::evacuations::{dry_run, evacuation, evacuation_from, unplaced};
+pub use self::evacuations::{dry_run, evacuation, unplaced};
 pub use self::failovers::failover;
 pub(crate) use self::failovers::held_back_alert;
 pub use self::hosts::{

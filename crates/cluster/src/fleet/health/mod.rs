@@ -11,6 +11,7 @@ mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
 use tidewater_api::health::{
     DriveHealth, Health, HostPart, Outage, PathHealth, SlowVerdict, Spread, Symptom,
@@ -32,11 +33,11 @@ pub(crate) trait Network {
 }
 
 /// The leader's knowledge of slow drives, of slow paths and of paths that are cut.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Judge {
     /// For how long something must be found slow before it gets a verdict. Without this, nothing does.
     pub patience: Option<Seconds>,
-    shares: BTreeMap<HostName, Share>,
+    shares: imbl::OrdMap<HostName, Arc<Share>>,
     /// The last host that was checked for silence. Each report checks the next.
     swept: Option<HostName>,
     drives: DrivePeers,
@@ -53,7 +54,7 @@ pub struct Judge {
 }
 
 /// What one host's last report has put into the sums.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Share {
     heard_since: Seconds,
     heard_at: Seconds,
@@ -64,7 +65,7 @@ struct Share {
 }
 
 /// The present verdicts, arranged for look-ups.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Verdicts {
     pub drives: BTreeMap<HostName, BTreeMap<DriveKey, Symptom>>,
     /// Each slow path is listed under both of its ends.
@@ -130,7 +131,7 @@ impl Judge {
             let evidence = rule::weigh_drive(drive, self.drives.median_beside(drive));
             findings.insert(HostPart::Drive(drive.drive), evidence);
         }
-        self.shares.insert(host.clone(), share);
+        self.shares.insert(host.clone(), Arc::new(share));
         self.decide(network, host, &findings, now);
         keep_unless_empty(&mut self.outages, host, health.outages);
         keep_unless_empty(&mut self.unreached, host, health.unreached);
@@ -254,7 +255,7 @@ impl Judge {
     fn withdraw(&mut self, host: &HostName) -> Option<Share> {
         let share = self.shares.remove(host)?;
         self.count(&share, Sign::Minus);
-        Some(share)
+        Some(Arc::unwrap_or_clone(share))
     }
 
     fn count(&mut self, share: &Share, sign: Sign) {

@@ -22,7 +22,7 @@ pub(super) enum Sign {
 }
 
 /// A sum for each key. A key whose sum is zero takes no memory.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Tally<Key>(HashMap<Key, u128>);
 
 impl<Key> Default for Tally<Key> {
@@ -58,7 +58,7 @@ impl Sign {
 }
 
 /// How many drives of each kind have each service time.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct DrivePeers(Tally<(bool, u32)>);
 
 impl DrivePeers {
@@ -91,7 +91,7 @@ impl DrivePeers {
 }
 
 /// One troubled path's share in [`PathPeers`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Flow {
     pub ends: [HostName; 2],
     pub racks: [String; 2],
@@ -104,7 +104,7 @@ pub(super) struct Flow {
 
 /// How many paths have one kind of trouble, and how many hosts have shown that they are free of it. Sound paths are
 /// not counted one by one, because most carry too little to meet any trouble.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Census {
     ailing_at: Tally<HostName>,
     ailing: u128,
@@ -140,7 +140,7 @@ impl Census {
 }
 
 /// What the troubled paths deliver out of and into each rack, and how widespread their trouble is.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct PathPeers {
     troubled: [Tally<String>; 2],
     narrow: [Tally<String>; 2],

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::sync::{Arc, LazyLock};
 
+use imbl::{OrdMap, OrdSet};
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::window::{self, BadWindow, Window};
 use tidewater_ownership::HostName;
@@ -22,22 +23,22 @@ use super::intents::Group;
 use crate::failure::{ApiError, ApiResult};
 
 /// All rollouts.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Rollouts {
     entries: BTreeMap<String, Versioned<RolloutEntry>>,
     parts: BTreeMap<String, Parts>,
     /// The id of the rollout that has each host out.
-    out: BTreeMap<HostName, String>,
+    out: OrdMap<HostName, String>,
     pub sequence: Option<Versioned<Sequence>>,
 }
 
 /// All of one rollout but its own entry.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Parts {
     pub roster: Arc<BTreeSet<HostName>>,
-    pub turns: BTreeMap<HostName, Versioned<Turn>>,
-    by_stage: BTreeMap<Stage, BTreeSet<HostName>>,
-    pub journeys: BTreeMap<Group, JourneyEntry>,
+    pub turns: OrdMap<HostName, Versioned<Turn>>,
+    by_stage: OrdMap<Stage, OrdSet<HostName>>,
+    pub journeys: OrdMap<Group, JourneyEntry>,
 }
 
 /// One rollout, as the catalog has it.
@@ -250,7 +251,7 @@ impl<'a> Stored<'a> {
         let sets = stages
             .iter()
             .filter_map(|stage| self.parts.by_stage.get(stage));
-        sets.map(BTreeSet::len).sum()
+        sets.map(OrdSet::len).sum()
     }
 
     /// How many hosts have yet to end their turns.

@@ -14,6 +14,7 @@ pub(crate) mod verification;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use imbl::OrdMap;
 use tidewater_api::{Disk, DiskFilter, Page, Paging};
 use tidewater_ownership::{DiskName, DiskRecord, HostName, Role};
 use tidewater_policy::{checks, views};
@@ -40,7 +41,7 @@ async fn list_disks(
     controller.await_figures().await;
     let disks = controller.read_current(|cluster| {
         checks::check_disk_filter(cluster, &filter)?;
-        let (catalog, mut few) = (cluster.catalog, std::collections::BTreeMap::new());
+        let (catalog, mut few) = (cluster.catalog, OrdMap::new());
         let of_host = filter.host.iter().flat_map(|host| catalog.on_host(host));
         for record in of_host.chain(filter.vm.iter().flat_map(|vm| catalog.of_vm(vm))) {
             few.extend(

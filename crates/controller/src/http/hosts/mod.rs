@@ -69,7 +69,7 @@ async fn list_hosts(
     responses((status = OK, body = Host)))]
 async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Reply<Host> {
     controller.await_hosts().await;
-    if let Some(question) = controller.read_briefly(|it| control_plane::question_about(it, &host)) {
+    if let Some(question) = controller.read(|it| control_plane::question_about(it, &host)) {
         let fleet = &mut controller.state.write().fleet;
         fleet.power_off_questions.insert(host.clone(), question);
     }

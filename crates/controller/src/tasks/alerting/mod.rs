@@ -7,16 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tidewater_cluster::Cluster;
-use tidewater_cluster::reading::Reader;
 use tidewater_policy::monitoring::watchlist::{self, Watchlist};
 use tidewater_policy::monitoring::{self, can_judge, events, silence};
-use tidewater_policy::placement;
 use tidewater_policy::power_off::control_plane;
 use tokio::time::sleep;
 
 use self::pushing::push;
-use super::announcing;
+use super::{announcing, ingest};
 use crate::controller::Controller;
 
 /// How often the alerts are checked. It is a judgement: a tenth of the lag at which a standby's
@@ -51,11 +48,11 @@ async fn check_registry(controller: &Controller) {
     loop {
         let mut troubles = controller.store.registry.troubles().await;
         troubles.retain(|it| {
-            !controller.read_briefly(|cluster| control_plane::is_planned_trouble(cluster, it))
+            !controller.read(|cluster| control_plane::is_planned_trouble(cluster, it))
         });
         let is_troubled = !troubles.is_empty();
         // The first verdict lets inherited alerts end, some of which only an inspection raises.
-        if !is_troubled && controller.read_briefly(|it| it.fleet.registry_troubles.is_none()) {
+        if !is_troubled && controller.read(|it| it.fleet.registry_troubles.is_none()) {
             crate::exposure::inspect(controller).await;
         }
         if was_troubled || !is_troubled {
@@ -70,52 +67,26 @@ async fn check_registry(controller: &Controller) {
 pub(crate) fn refresh_alerts(controller: &Controller) {
     let mut checks = controller.alerting.lock();
     *checks += 1;
-    let (clock, now, hosts) = {
+    // The time for which a report waits here is the leader's own, and is neither lag nor silence.
+    ingest::receive_all(controller);
+    let (hosts, view) = {
         let state = &mut *controller.state.write();
         state.fleet.notice_pause();
-        let now = state.fleet.now();
-        let previews = std::mem::take(&mut *controller.inbox.previews.lock());
-        for (host, preview) in previews {
-            state.fleet.apply_preview(&state.catalog, &host, preview);
-        }
-        (
-            state.fleet.stamp().clock,
-            now,
-            watchlist::take_hosts(state, *checks),
-        )
+        (watchlist::take_hosts(state, *checks), state.clone())
     };
-    // All is judged as of that moment, however long this check waits for the lock. What can be judged is decided
-    // first, so that the checks see every report which that counts on.
-    let judged = controller.read(|cluster| {
-        let unchecked = cluster.fleet.unchecked_alerts.iter();
-        BTreeSet::from_iter(
-            unchecked
-                .filter(|key| can_judge(&Cluster { now, ..*cluster }, key))
-                .cloned(),
-        )
-    });
-    announcing::announce_hosts(controller, &hosts);
-    let own_expiry = controller.security.expires_at();
-    let mut firing = controller.read(|it| monitoring::firing(&Cluster { now, ..*it }, own_expiry));
+    let cluster = &view.current();
+    announcing::announce_hosts(controller, cluster, &hosts);
+    let mut firing = monitoring::firing(cluster, controller.security.expires_at());
     crate::exposure::check(controller, &mut firing);
-    let mut list = Watchlist::default();
-    controller.read_in_slices(&hosts, |cluster, hosts| {
-        hosts.iter().for_each(|host| list.add(cluster, host));
-        monitoring::check_hosts(&Cluster { now, ..*cluster }, hosts, &mut firing);
-    });
-    let protected = Vec::from_iter(list.protected.iter().copied());
-    controller.read_in_slices(&protected, |cluster, disks| {
-        monitoring::check_standbys(&Cluster { now, ..*cluster }, disks, &mut firing);
-    });
-    let with_rules = Vec::from_iter(list.vms.iter().cloned());
-    controller.read_in_slices(&with_rules, |cluster, vms| {
-        placement::check_rules(cluster, vms, &mut firing);
-    });
-    let mut state = controller.state.write();
-    if state.leading && state.fleet.stamp().clock == clock {
-        state.fleet.silent_groups = silence::raise(&state.current(), &mut firing);
-        list.carry_over(&mut state, &firing);
-        events::set_alerts(&mut state, firing, &judged);
+    let list = Watchlist::check(cluster, &hosts, &mut firing);
+    let groups = silence::raise(cluster, &mut firing);
+    let unchecked = cluster.fleet.unchecked_alerts.iter();
+    let judged = BTreeSet::from_iter(unchecked.filter(|key| can_judge(cluster, key)).cloned());
+    let state = &mut *controller.state.write();
+    if state.leading && state.fleet.stamp().clock == view.fleet.stamp().clock {
+        state.fleet.silent_groups = groups.into();
+        list.carry_over(state, &firing);
+        events::set_alerts(state, firing, &judged);
     }
 }
 

@@ -84,7 +84,7 @@ async fn deliver(
     let uses_tls = url.scheme() == "https";
     let mut roots = RootCertStore::empty();
     if uses_tls {
-        let found = crate::state_lock::blocking(rustls_native_certs::load_native_certs);
+        let found = crate::live_state::blocking(rustls_native_certs::load_native_certs);
         roots.add_parsable_certificates(found.certs);
     }
     let systems = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())

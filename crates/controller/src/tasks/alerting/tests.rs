@@ -30,7 +30,7 @@ fn registration(number: u64) -> Value {
 }
 
 fn host_entry(number: u64) -> Value {
-    json!({"registration": registration(number), "protocol_version": 10, "cordoned": false})
+    json!({"registration": registration(number), "protocol_version": 10, "cordoned": false, "needs_proofs": true})
 }
 
 /// The disk of a host with an even number, whose standby is on the next host.

@@ -147,7 +147,7 @@ fn find_missing_disk(backups: &[(&DiskRecord, &Backup)]) -> Option<GivenUpExport
 /// Whether `backup` is open, and its host says that its export has been given up. A silent host may still serve it.
 pub(super) async fn is_gone(controller: &Controller, record: &DiskRecord, backup: &Backup) -> bool {
     let checked = tokio::time::timeout(REPORT_TIMEOUT, check(controller, record, backup)).await;
-    let is_heard = |at: &CopyLocation| controller.read_briefly(|it| it.is_up(&at.host));
+    let is_heard = |at: &CopyLocation| controller.read(|it| it.is_up(&at.host));
     matches!(checked, Ok(Ok(Some(_)))) && backup.exporter().is_some_and(is_heard)
 }
 

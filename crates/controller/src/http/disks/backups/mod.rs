@@ -44,7 +44,7 @@ async fn list_backups(
             BackupState::Open(_) | BackupState::GivenUp => "given_up",
         };
         let uri = |at: &CopyLocation| {
-            controller.read_briefly(|it| views::uri(it, &at.host, backup_export(&disk, backup.id)))
+            controller.read(|it| views::uri(it, &at.host, backup_export(&disk, backup.id)))
         };
         ListedBackup {
             name: backup.name.clone(),
