@@ -12,7 +12,7 @@ use tidewater_device::{Buffer, SECTOR_BYTES};
 use super::Checksums;
 use super::damage::{sectors_in, sum_of_sectors};
 use super::state::{Intent, State};
-use super::sums::{SumsChange, by_page, pages_of};
+use super::sums::{SumsChange, pages_of};
 use super::table::{self, PAGE_BLOCKS, Page, UNKNOWN, sums_of};
 use crate::storage::{
     Access, Completion, DriveCache, File, Mismatch, Operation, Witness, block_on, is_blocking,
@@ -142,12 +142,11 @@ impl Checksums {
 
     /// Fails as a read would if the file has a hole among `blocks` where it should have data. Whoever skips a
     /// hole instead of reading it calls this. The thread must be allowed to block.
-    pub(crate) async fn check_hole(self: &Arc<Self>, blocks: BlockRange) -> io::Result<()> {
+    pub(crate) async fn check_hole(self: &Arc<Self>, mut blocks: BlockRange) -> io::Result<()> {
         let mut result = Ok(());
-        for (_, part) in by_page(blocks) {
-            if self.state.lock().sums.is_blank(part) {
-                continue;
-            }
+        let next = |blocks| self.state.lock().sums.first_unblank(blocks);
+        while let Some(part) = next(blocks) {
+            blocks.start = part.end;
             // No range is held, so only the read decides.
             for (block, sum) in part.numbers().zip(self.look_up(part).await?) {
                 let block = BlockRange::single(block);

@@ -130,10 +130,21 @@ impl Sums {
             && (self.pending.range(blocks).count() as u64) < blocks.len()
     }
 
-    /// Whether all of `blocks`, which lie in one page, are sure to be zeroes or unproven.
-    pub(super) fn is_blank(&self, blocks: BlockRange) -> bool {
-        self.generation(blocks.start / PAGE_BLOCKS) == 0
-            && self.pending.range(blocks).next().is_none()
+    /// Returns the first part of `blocks` that lies in one page, and is not sure to be all zeroes or unproven.
+    pub(super) fn first_unblank(&self, blocks: BlockRange) -> Option<BlockRange> {
+        let pending = self
+            .pending
+            .range(blocks)
+            .next()
+            .map(|it| it.0 / PAGE_BLOCKS);
+        let pages = pages_of(blocks);
+        let end = pending
+            .unwrap_or(pages.end)
+            .min(self.generations.len() as u64);
+        let generations = self.generations.get(in_memory(pages.start)..in_memory(end));
+        let stored = generations.and_then(|it| it.iter().position(|it| *it > 0));
+        let page = stored.map(|at| pages.start + at as u64).or(pending)?;
+        blocks_of(page..page + 1).overlap(blocks)
     }
 
     /// Corrects `sums`, which is what the table has for `blocks`.
