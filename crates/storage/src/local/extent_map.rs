@@ -49,11 +49,19 @@ struct Extent {
 /// it. Returns `None` if the file system has no map, or if the map shows no data there.
 pub(super) fn data_end(file: &fs::File, bytes: &ByteRange) -> Option<u64> {
     let mut end = bytes.start;
-    for extent in extents(file, bytes)? {
-        if extent.logical > end || extent.flags & UNWRITTEN != 0 {
+    // In a fragmented file the second extent already lies past a hole, and the others would be walked in vain.
+    for count in [2, EXTENTS_MAX] {
+        let mut joined = 0;
+        for extent in ask_for(file, &(end..bytes.end), count).ok()? {
+            if extent.logical > end || extent.flags & UNWRITTEN != 0 {
+                break;
+            }
+            end = end.max(extent.logical.saturating_add(extent.length));
+            joined += 1;
+        }
+        if joined < count || end >= bytes.end {
             break;
         }
-        end = end.max(extent.logical.saturating_add(extent.length));
     }
     (end > bytes.start).then_some(end)
 }
@@ -163,12 +171,20 @@ fn extents(file: &fs::File, bytes: &ByteRange) -> Option<impl Iterator<Item = Ex
 }
 
 fn ask(file: &fs::File, bytes: &ByteRange) -> io::Result<impl Iterator<Item = Extent> + use<>> {
+    ask_for(file, bytes, EXTENTS_MAX)
+}
+
+fn ask_for(
+    file: &fs::File,
+    bytes: &ByteRange,
+    count: u32,
+) -> io::Result<impl Iterator<Item = Extent> + use<>> {
     let mut request = Request {
         start: bytes.start,
         length: bytes.end - bytes.start,
         flags: 0,
         mapped_extents: 0,
-        extent_count: EXTENTS_MAX,
+        extent_count: count.min(EXTENTS_MAX),
         reserved: 0,
         extents: [Extent::default(); EXTENTS_MAX as usize],
     };
