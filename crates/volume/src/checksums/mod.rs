@@ -366,7 +366,14 @@ impl Checksums {
     }
 
     /// Opens the regions of those `writes` that have data, with one sync. Each write would otherwise open its own.
-    pub(crate) async fn open_regions(self: &Arc<Self>, writes: &[WriteOp]) -> io::Result<()> {
+    ///
+    /// A copy that `runs_ahead` also opens the hole that follows them, until the next settling. A first pass then needs
+    /// one sync however far apart its data lies, and a crash costs only the checksums of zeroes there.
+    pub(crate) async fn open_regions(
+        self: &Arc<Self>,
+        writes: &[WriteOp],
+        runs_ahead: bool,
+    ) -> io::Result<()> {
         let mut regions = BlockSet::default();
         {
             let mut state = self.state.lock();
@@ -377,11 +384,18 @@ impl Checksums {
             }
             state.regions[0].extend(regions.iter().map(BlockRange::numbers));
         }
-        if regions.is_empty() {
+        let Some(last) = regions.iter().next_back() else {
             return Ok(());
-        }
+        };
         let this = Arc::clone(self);
-        unblock(move || this.open_blocks(regions.iter().collect())).await
+        let open = move || {
+            let rest = BlockRange::new(last.end, this.all_blocks().end.max(last.end));
+            if runs_ahead && let Some(hole) = this.hole_at(rest)? {
+                regions.insert(hole);
+            }
+            this.open_blocks(regions.iter().collect())
+        };
+        unblock(open).await
     }
 
     fn intend_write(&self, blocks: BlockRange) -> Intent {

@@ -137,7 +137,7 @@ impl Image {
             .await?;
         }
         let _intent = self
-            .open_checksums(batch.writes, batch.opens_regions)
+            .open_checksums(batch.writes, batch.opens_regions, batch.turns.is_some())
             .await?;
 
         let turns = batch.turns;
@@ -198,13 +198,14 @@ impl Image {
         &self,
         writes: &[WriteOp],
         opens_regions: bool,
+        is_copy: bool,
     ) -> io::Result<Option<Intent>> {
         let Some(sums) = self.checksums.as_ref().filter(|it| it.is_started()) else {
             return Ok(None);
         };
         sums.make_room().await?;
         match opens_regions {
-            true => sums.open_regions(writes).await.map(|()| None),
+            true => sums.open_regions(writes, is_copy).await.map(|()| None),
             false => sums.intend(writes).await.map(Some),
         }
     }
