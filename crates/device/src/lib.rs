@@ -6,6 +6,7 @@
 
 mod buffer;
 mod polling;
+mod sector_hashes;
 mod zeroing;
 
 use std::ops::Range;
@@ -13,6 +14,7 @@ use std::ops::Range;
 pub use buffer::Buffer;
 use bytes::Bytes;
 pub use polling::{Polling, give_way};
+pub use sector_hashes::sector_hashes;
 pub use zeroing::zero_in_place;
 
 /// The size of a sector. Every request's offset and length is a multiple of it.

@@ -14,7 +14,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc;
-use tidewater_device::{Buffer, xxh3};
+use tidewater_device::{Buffer, sector_hashes};
 
 use crate::storage::{File, Operation, is_media_error};
 use crate::units::{BLOCK_BYTES, in_memory};
@@ -34,9 +34,7 @@ pub(super) type Page = Arc<[u32]>;
 ///
 /// A CRC would not do. Guests' file systems end blocks with their own CRC, and all such blocks then have the same one.
 fn hash(block: &[u8]) -> u32 {
-    let sectors = (0..).zip(block.chunks(SECTOR));
-    let hashes = sectors.map(|(place, sector)| xxh3(place, sector));
-    (hashes.fold(0, |all, hash| all ^ hash) >> 32) as u32
+    (sector_hashes(block.try_into().expect("the block is whole")) >> 32) as u32
 }
 
 /// Returns the checksum of each block in the concatenation of `parts`.
