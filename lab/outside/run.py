@@ -19,6 +19,12 @@ LIBVIRT_STORIES = dict(migrations='migration new_mark second_start saved_memory 
 SCENARIOS = {'Short.test_a_guest': [195, 199], 'Short.test_a_nova': [206], 'Servers.': [195], 'Kills': [196], 'Kills.test_the_sources_nova': [197],
              'Kills.test_cinders_api_and_the_new_qemu': [197], 'Evacuations.': [198], 'Draining.': [199], 'Draining.test_a_host_that_an_operator': [200],
              'Draining.test_one_rollout': [201], 'Volumes.test_growth': [204], 'Volumes.test_a_type': [205], 'Volumes.test_what_is_not': [205], 'Tempest.': [207]}
+# The promises that only the stories of their own defects test.
+STORIES = {'mirror/long_read_errors_cost_the_last_point.py restarted': 213, 'mirror/uncompared_standby_expires.py': 214,
+           'audit/core/relocation_fails_at_each_step.py dead': 216, 'audit/core/relocation_fails_at_each_step.py hang': 216,
+           'audit/exports/woken_guest_is_served_after_a_loss.py no-firmware': 218, 'audit/exports/woken_guest_is_served_after_a_loss.py migrates': 218,
+           'audit/recovery/forced_start_under_a_slow_clock.py alone': 221, 'audit/security/certificate_escapes_its_revocation.py skew': 222,
+           'audit/security/revoked_controller_rewrites_the_registry.py': 222, 'upgrades/running_old_cluster_is_locked_out.py 805ffc35 etcd': 224}
 OVERTIME_SECONDS = 420  # For setting up, for the last round and for judging.
 
 
@@ -36,6 +42,7 @@ def jobs():
         yield 'libvirt', f'libvirt-{name}', scaled(120), python(HERE / 'machines.py', OPTIONS.seed, scaled(120), *stories.split())
     for trial in sorted(HERE.glob('trials/[a-z]*.py')):
         if trial.stem not in ('common', 'fleet', 'limping'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
+    yield 'stories', 'stories', 600, [PROJECT / 'scripts/defects', '--fixed', '--jobs', '1', *STORIES]
     for mode in 'plain', 'vm':
         yield 'strict', f'strict-{mode}', scaled(50), python(PROJECT / 'lab/defects/durability/power_cut_fuzz.py', OPTIONS.seed, scaled(50), 'strict', mode)
     for drill in DRILLS:
@@ -69,7 +76,12 @@ def from_scenarios(text):
         for beginning, numbers in SCENARIOS.items():
             for number in numbers if name.startswith(beginning) else (): yield number, 1, f'{name} has failed' if name in failed else None
 
-READERS = dict(storm=from_table, libvirt=from_table, trials=from_table, strict=from_strict, drills=from_drill, openstack=from_scenarios)
+def from_stories(text):
+    for story, number in STORIES.items():
+        for result, said in re.findall(rf'^(pass|FAIL) .*: {re.escape(story)}: (.*)$', text, re.M)[:1]:
+            if result == 'pass' or 'DEFECT' in said: yield number, 1, None if result == 'pass' else f'{story}: {said}'
+
+READERS = dict(stories=from_stories, storm=from_table, libvirt=from_table, trials=from_table, strict=from_strict, drills=from_drill, openstack=from_scenarios)
 
 
 def run(job):

@@ -158,7 +158,8 @@ def patch_fails(_):
     populate(); rollout = Rollout(2, 2, draw.choice(('', '--keep-standbys')))
     def shown(): return tw(f'rollout show {rollout.id}')
     name = eventually(lambda: [host['name'] for host in shown()['hosts'] if host['state'] == 'ready'], 90)[0]
-    tw(f'rollout take {rollout.id} --host {name}'); tw(f'rollout done {rollout.id} --host {name} --failed'); ctl.kill(); ctl.start()
+    tw(f'rollout take {rollout.id} --host {name}'); judge(225, not listed(name)['safe_to_power_off'], 'a host is safe to power off during its patch')
+    tw(f'rollout done {rollout.id} --host {name} --failed'); ctl.kill(); ctl.start()
     judge((155, 156), command(f'rollout show {rollout.id} --wait').code == 1, '`--wait` did not exit 1 after a failed canary')
     judge(156, eventually(lambda: {'patch_failed', 'rollout_halted'} <= alerts()) and listed(name)['cordoned'], 'a failed host raised no alerts, or is not cordoned')
     time.sleep(2); judge(156, shown()['state'] == 'halted' and not count(shown(), DOWN), shown)
