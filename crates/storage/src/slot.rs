@@ -155,6 +155,11 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         self.revision
     }
 
+    /// Returns the format that the file has, or has been raised to.
+    pub fn format(&self) -> u32 {
+        self.format
+    }
+
     /// Whether an older version can still read the file.
     pub fn has_older_format(&self) -> bool {
         self.format < FILE_FORMAT_USUAL

@@ -124,6 +124,9 @@ impl Version {
     /// The first version in which agents tell an owner where the clients of its plain exports are.
     pub const ONE_PLAIN_WRITER: Self = Self(12);
 
+    /// The first version in which a commit takes one flush, because a copy's files may have [`FILE_FORMAT`].
+    pub const STAMPED_LOGS: Self = Self(12);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(12);
 

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -11,6 +12,7 @@ use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{
     CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position, Sequence, Validity,
 };
+use tidewater_version::FILE_FORMAT;
 
 use crate::error::{Corruption, VolumeError};
 use crate::provenance::{Caches, ImageStamp};
@@ -225,6 +227,8 @@ pub(crate) struct StateFile {
     durable: Mutex<StampedState>,
     /// Set by the first store that fails.
     failure: OnceLock<String>,
+    /// Whether the file has [`FILE_FORMAT`], or gets it with the next update.
+    has_newest_format: AtomicBool,
     witness: Arc<Witness>,
     pub(crate) caches: Caches,
 }
@@ -319,6 +323,7 @@ impl StateFile {
         Ok(Self {
             directory: Arc::clone(directory),
             identity: identity.clone(),
+            has_newest_format: (slot.format() == FILE_FORMAT).into(),
             slot: Mutex::new(Some(slot)),
             durable: Mutex::new(stamped),
             failure: OnceLock::new(),
@@ -411,7 +416,20 @@ impl StateFile {
         }
     }
 
+    /// Gives the file [`FILE_FORMAT`] with its next update. This never waits for I/O.
+    pub(crate) fn allow_newest_format(&self) {
+        self.has_newest_format.store(true, SeqCst);
+    }
+
+    /// Whether a file that the next update names may have a layout which the previous release does not know.
+    pub(crate) fn has_newest_format(&self) -> bool {
+        self.has_newest_format.load(SeqCst)
+    }
+
     fn store(&self, slot: &mut Slot<StampedState>, state: State) -> io::Result<()> {
+        if self.has_newest_format() {
+            slot.raise_format(FILE_FORMAT);
+        }
         let stamped = self.stamped(state);
         self.witness.set(Word::StateBegun, slot.revision() + 1);
         slot.store(&stamped).inspect_err(|error| {

@@ -22,7 +22,7 @@ if sys.argv[1:] != ["control"]:
     earlier = log.read_bytes()
     assert all(drive.write(guest, value, value) and drive.flush(guest) for value in (3, 4))
     later = log.read_bytes()
-    place = later.index(bytes([4]) * 4096) - 4096
+    place = buffers.record_of(later, 4)
     pathlib.Path(str(log).replace("/ash/", "/backup/")).write_bytes(earlier[:place] + later[place:])
 buffers.kill_agent()
 shutil.rmtree(f"{rig.ROOT}/ash")

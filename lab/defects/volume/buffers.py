@@ -41,9 +41,14 @@ def commit_until_logged(guest, directory: str, value: int) -> None:
         assert drive.write(guest, value, block)
         assert drive.flush(guest)
         with contextlib.suppress(FileNotFoundError), open(f"{directory}/log", "rb") as log:
-            if bytes([value]) * 4096 in log.read():
+            if bytes([value]) * 200 in log.read():
                 return
     raise AssertionError("no log has started")
+
+
+def record_of(log: bytes, value: int) -> int:
+    """Returns where the first record starts that has a write of `value`. Each of its sectors ends with a stamp."""
+    return log.index(bytes([value]) * 200) // 4096 * 4096
 
 
 def kill_agent() -> None:

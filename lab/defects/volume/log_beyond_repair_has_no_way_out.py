@@ -17,7 +17,7 @@ assert all(drive.write(guest, value, value) and drive.flush(guest) for value in 
 buffers.kill_agent()
 log = pathlib.Path(directory, "log")
 with log.open("r+b") as file:
-    file.seek(file.read().index(bytes([3]) * 4096))
+    file.seek(buffers.record_of(file.read(), 3))
     file.write(bytes(4096 if "control" in sys.argv else 8192))
 rig.agent("ash")
 if "control" in sys.argv:

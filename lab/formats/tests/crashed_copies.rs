@@ -16,6 +16,8 @@ use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
 use tidewater_volume::{Volume, WriteOp};
 
 const COPIES: &str = "crashed-copies.lz4";
+/// Format 7 was in use before its logs had stamps.
+const STAMPED_COPIES: &str = "stamped-crashed-copies.lz4";
 /// What 7da652d4 left. Format 4 still grew after that commit.
 const EARLY_COPIES: &str = "early-crashed-copies.lz4";
 const SECTORS: u64 = 256;
@@ -149,9 +151,10 @@ fn make_golden() -> Vec<u8> {
 fn the_crashed_copies_of_every_format_that_is_still_read_are_recovered() {
     let present = golden_path("files", FILE_FORMAT, COPIES);
     bless(&present, make_golden);
+    bless(&golden_path("files", 7, STAMPED_COPIES), make_golden);
     assert!(present.exists(), "{ADVICE}");
     let formats = (FILE_FORMAT_MIN..=FILE_FORMAT).map(|format| (format, COPIES));
-    for (format, name) in formats.chain([(4, EARLY_COPIES)]) {
+    for (format, name) in formats.chain([(4, EARLY_COPIES), (7, STAMPED_COPIES)]) {
         let Ok(golden) = fs::read(golden_path("files", format, name)) else {
             continue;
         };

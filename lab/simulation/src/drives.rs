@@ -18,6 +18,7 @@ pub enum Drives {
 thread_local! {
     static CURRENT: Cell<Drives> = Cell::default();
     static HAS_CHECKSUMS: Cell<bool> = Cell::default();
+    static IS_UPGRADING: Cell<bool> = Cell::default();
     static SPOILT: RefCell<BTreeSet<String>> = RefCell::default();
 }
 
@@ -27,6 +28,18 @@ pub fn with_checksums<T>(history: impl FnOnce() -> T) -> T {
     let result = history();
     HAS_CHECKSUMS.set(outer);
     result
+}
+
+/// Runs `history` with copies that begin in the formats of the previous release. Each may leave those at any restart.
+pub fn while_upgrading<T>(history: impl FnOnce() -> T) -> T {
+    let outer = IS_UPGRADING.replace(true);
+    let result = history();
+    IS_UPGRADING.set(outer);
+    result
+}
+
+pub(crate) fn allows_newest_format() -> bool {
+    !IS_UPGRADING.get() || fastrand::u8(..8) == 0
 }
 
 pub(crate) fn has_checksums() -> bool {

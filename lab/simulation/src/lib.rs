@@ -48,7 +48,7 @@ mod vm;
 mod world;
 
 pub use disk::{BadSector, Disk, Fault, SavedDirectory, SavedImage, SilentFault, interleaved};
-pub use drives::{Drives, with_checksums};
+pub use drives::{Drives, while_upgrading, with_checksums};
 pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{

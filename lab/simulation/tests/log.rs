@@ -6,25 +6,35 @@ use std::io;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::Request;
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Requester};
-use tidewater_simulation::{BadSector, Disk, Fault, interleaved, new_identity, seeds};
+use tidewater_simulation::{BadSector, Disk, Fault, SilentFault, interleaved, new_identity, seeds};
+use tidewater_volume::log::Form;
 use tidewater_volume::storage::Directory;
 use tidewater_volume::storage::Piece;
-use tidewater_volume::{BLOCK_BYTES, Volume, WriteOp, block_on};
+use tidewater_volume::{BLOCK_BYTES, TrackerTask, Volume, WriteOp, block_on};
 
 const LOG: &str = "log";
-/// A log begins with two receipts, and its first record has two heads and nothing else.
+/// A log begins with two receipts, and its first record takes two blocks.
 const FIRST_BLOCKS: u64 = 4;
-/// A frame of [`with_commits`] has a head, two blocks of data, their parity, and the head again.
-const FRAME_BLOCKS: u64 = 5;
 const COMMITS: u8 = 3;
 
-/// Returns an owner that has a log, and nothing unsynced.
+const FORMS: [Form; 2] = [Form::Stamped, Form::Framed];
+
+/// A record of [`with_commits`] takes two blocks and their parity. Without stamps it also has a head at each end.
+fn frame_blocks(form: Form) -> u64 {
+    if form == Form::Stamped { 3 } else { 5 }
+}
+
 fn owner(size_bytes: u64) -> (Disk, Arc<Volume>) {
+    owner_with(Form::Stamped, size_bytes)
+}
+
+/// Returns an owner that has a log, and nothing unsynced.
+fn owner_with(form: Form, size_bytes: u64) -> (Disk, Arc<Volume>) {
     let disk = Disk::default();
     let volume = Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(1)), size_bytes);
     let volume = Arc::new(volume.unwrap());
@@ -35,6 +45,9 @@ fn owner(size_bytes: u64) -> (Disk, Arc<Volume>) {
     };
     volume.persist_epochs(epochs).unwrap();
     volume.gate().open();
+    if form == Form::Stamped {
+        volume.allow_newest_format();
+    }
     volume.track(|tracker| tracker.record_sync()).unwrap();
     (disk, volume)
 }
@@ -59,8 +72,8 @@ fn reopen(disk: &Disk, fault: Fault) -> io::Result<Arc<Volume>> {
 }
 
 /// Returns a disk on which only the log has some flushed writes, and what the guest has written.
-fn with_commits() -> (Disk, Vec<u8>) {
-    let (disk, volume) = owner(64 << 10);
+fn with_commits(form: Form) -> (Disk, Vec<u8>) {
+    let (disk, volume) = owner_with(form, 64 << 10);
     for value in 1..=COMMITS {
         commit(&volume, &data(u64::from(value) * 4608, 5120, value)).unwrap();
     }
@@ -74,7 +87,7 @@ fn expect_refusal(disk: &Disk) {
 
 /// There is no runtime here, so a change of thread would panic.
 #[test]
-fn a_commit_is_two_durable_writes_on_the_guests_own_thread() {
+fn a_commit_is_one_durable_write_on_the_guests_own_thread() {
     let (_disk, volume) = owner(1 << 20);
     commit(&volume, &data(0, 64 << 10, 1)).unwrap();
     let operations = Rc::new(Cell::new(0));
@@ -95,23 +108,34 @@ fn a_commit_is_two_durable_writes_on_the_guests_own_thread() {
             || run(Request::Flush),
         );
         // The simulated drive counts a durable write as a write and a sync.
-        assert_eq!(operations.take(), 4);
+        assert_eq!(operations.take(), 2);
     }
 }
 
 #[test]
 fn damage_to_any_byte_or_any_block_of_the_log_loses_nothing() {
+    expect_one_bad_block_to_lose_nothing(Form::Stamped);
+}
+
+#[test]
+fn damage_to_any_byte_or_any_block_of_a_log_without_stamps_loses_nothing() {
+    expect_one_bad_block_to_lose_nothing(Form::Framed);
+}
+
+fn expect_one_bad_block_to_lose_nothing(form: Form) {
     seeds(0..1, || {
         let expect_repair = |damage: &dyn Fn(&Disk)| {
-            let (disk, written) = with_commits();
+            let (disk, written) = with_commits(form);
             damage(&disk);
             let found = contents(&reopen(&disk, Fault::PowerCut).unwrap());
             assert!(found == written, "flushed writes survive one bad block");
         };
-        for offset in with_commits().0.used_bytes(LOG.as_ref()) {
+        let blocks = 0..=FIRST_BLOCKS + frame_blocks(form) * u64::from(COMMITS);
+        let used = with_commits(form).0.used_bytes(LOG.as_ref()).into_iter();
+        for offset in used.filter(|it| blocks.contains(&(it / BLOCK_BYTES))) {
             expect_repair(&|disk| disk.damage(LOG.as_ref(), offset));
         }
-        for block in 0..=FIRST_BLOCKS + FRAME_BLOCKS * u64::from(COMMITS) {
+        for block in blocks {
             for how in [BadSector::Erased, BadSector::Unreadable] {
                 expect_repair(&|disk| disk.spoil(LOG.as_ref(), block, how));
             }
@@ -121,7 +145,13 @@ fn damage_to_any_byte_or_any_block_of_the_log_loses_nothing() {
 
 #[test]
 fn any_two_bad_blocks_of_a_commit_are_repaired_or_keep_the_copy_from_opening() {
-    let pairs = (0..FRAME_BLOCKS).flat_map(|one| (0..one).map(move |other| [one, other]));
+    FORMS
+        .into_iter()
+        .for_each(expect_two_bad_blocks_to_be_noticed);
+}
+
+fn expect_two_bad_blocks_to_be_noticed(form: Form) {
+    let pairs = (0..frame_blocks(form)).flat_map(|one| (0..one).map(move |other| [one, other]));
     let mut refusals = 0;
     for (how, commits) in [
         (BadSector::Erased, COMMITS),
@@ -130,11 +160,11 @@ fn any_two_bad_blocks_of_a_commit_are_repaired_or_keep_the_copy_from_opening() {
         for (frame, pair) in
             (0..commits.into()).flat_map(|it: u64| pairs.clone().map(move |pair| (it, pair)))
         {
-            let (disk, written) = with_commits();
+            let (disk, written) = with_commits(form);
             for block in pair {
                 disk.spoil(
                     LOG.as_ref(),
-                    FIRST_BLOCKS + frame * FRAME_BLOCKS + block,
+                    FIRST_BLOCKS + frame * frame_blocks(form) + block,
                     how,
                 );
             }
@@ -149,10 +179,14 @@ fn any_two_bad_blocks_of_a_commit_are_repaired_or_keep_the_copy_from_opening() {
 
 #[test]
 fn no_erased_blocks_of_the_last_commit_and_its_receipts_hide_its_loss() {
-    let last = FIRST_BLOCKS + FRAME_BLOCKS * u64::from(COMMITS - 1);
-    let blocks = Vec::from_iter((0..2).chain(last..last + FRAME_BLOCKS));
+    FORMS.into_iter().for_each(expect_no_erasure_to_hide_a_loss);
+}
+
+fn expect_no_erasure_to_hide_a_loss(form: Form) {
+    let last = FIRST_BLOCKS + frame_blocks(form) * u64::from(COMMITS - 1);
+    let blocks = Vec::from_iter((0..2).chain(last..last + frame_blocks(form)));
     for erased in 0..1 << blocks.len() {
-        let (disk, written) = with_commits();
+        let (disk, written) = with_commits(form);
         for (_, block) in (blocks.iter().enumerate()).filter(|(bit, _)| erased >> bit & 1 == 1) {
             disk.spoil(LOG.as_ref(), *block, BadSector::Erased);
         }
@@ -163,6 +197,76 @@ fn no_erased_blocks_of_the_last_commit_and_its_receipts_hide_its_loss() {
     }
 }
 
+/// Returns the numbers of the log's blocks that `commit` changes.
+fn blocks_changed_by(disk: &Disk, commit: impl FnOnce()) -> Vec<u64> {
+    let read = || {
+        let log = disk.open(LOG.as_ref()).unwrap().unwrap();
+        let mut bytes = vec![0; log.length().unwrap().try_into().unwrap()];
+        log.read_at(&mut bytes, 0).unwrap();
+        bytes
+    };
+    let (before, (), after) = (read(), commit(), read());
+    let pairs = (0..).zip(before.chunks(4096).zip(after.chunks(4096)));
+    Vec::from_iter(pairs.filter(|(_, it)| it.0 != it.1).map(|it| it.0))
+}
+
+fn run_task(task: &mut TrackerTask, now: Instant) {
+    task.start_due(now);
+    while block_on(task.finish_one(|| now)) {}
+}
+
+#[test]
+fn an_erased_last_commit_is_noticed_wherever_it_lies_in_a_ring_that_grows() {
+    seeds(0..150, || {
+        let (disk, volume) = owner(fastrand::choice([1 << 20, 4 << 20]).unwrap());
+        let mut task = volume.tracker().unwrap().task().unwrap();
+        let now = Instant::now();
+        let mut commit_any = || {
+            run_task(&mut task, now);
+            let write = data(0, 512 * fastrand::usize(1..40), fastrand::u8(..));
+            blocks_changed_by(&disk, || commit(&volume, &write).unwrap())
+        };
+        for block in (0..fastrand::u8(1..40))
+            .map(|_| commit_any())
+            .reduce(|_, it| it)
+            .unwrap()
+        {
+            disk.spoil(LOG.as_ref(), block, BadSector::Erased);
+        }
+        expect_refusal(&disk);
+    });
+}
+
+#[test]
+fn a_commit_that_the_drive_has_dropped_is_noticed_once_the_log_has_been_idle() {
+    let (disk, volume) = owner(64 << 10);
+    let mut task = volume.tracker().unwrap().task().unwrap();
+    disk.arm_silently(LOG.as_ref(), SilentFault::Lost);
+    commit(&volume, &data(0, 4096, 1)).unwrap();
+
+    run_task(&mut task, Instant::now() + Duration::from_millis(4));
+
+    expect_refusal(&disk);
+}
+
+#[test]
+fn a_log_gets_its_stamps_with_the_first_commit_after_an_upgrade() {
+    seeds(0..200, || {
+        let (disk, volume) = owner_with(Form::Framed, 64 << 10);
+        commit(&volume, &data(0, 4096, 1)).unwrap();
+        volume.allow_newest_format();
+        disk.arm(Fault::PowerCut, fastrand::u32(..60));
+        let has_committed = commit(&volume, &data(0, 4096, 2)).is_ok();
+        let found = contents(&reopen(&disk, Fault::PowerCut).unwrap())[0];
+        assert!(found == 2 || (found == 1 && !has_committed));
+    });
+    let (disk, volume) = owner_with(Form::Framed, 64 << 10);
+    volume.allow_newest_format();
+    let commit_one = || commit(&volume, &data(0, 4096, 1)).unwrap();
+    commit_one();
+    assert_eq!(blocks_changed_by(&disk, commit_one).len(), 3);
+}
+
 #[test]
 fn a_copy_needs_its_log_after_a_crash_but_not_after_an_orderly_close() {
     let remove_log = |disk: &Disk| {
@@ -170,11 +274,11 @@ fn a_copy_needs_its_log_after_a_crash_but_not_after_an_orderly_close() {
             .and_then(|()| disk.sync())
             .unwrap()
     };
-    let (disk, _) = with_commits();
+    let (disk, _) = with_commits(Form::Stamped);
     remove_log(&disk);
     expect_refusal(&disk);
 
-    let (disk, written) = with_commits();
+    let (disk, written) = with_commits(Form::Stamped);
     reopen(&disk, Fault::Kill).unwrap().close().unwrap();
     remove_log(&disk);
     assert!(contents(&reopen(&disk, Fault::PowerCut).unwrap()) == written);
@@ -257,10 +361,10 @@ fn damage_to_any_byte_or_any_page_of_a_staged_write_is_admitted_after_a_kill() {
 
 #[test]
 fn damage_to_the_write_buffer_undoes_no_flushed_write() {
-    let mut offsets = with_commits().0.used_memory(Piece::Writes);
+    let mut offsets = with_commits(Form::Stamped).0.used_memory(Piece::Writes);
     offsets.dedup_by_key(|offset| *offset / BLOCK_BYTES);
     for offset in offsets {
-        let (disk, written) = with_commits();
+        let (disk, written) = with_commits(Form::Stamped);
         disk.damage_memory(Piece::Writes, offset, true);
         let found = contents(&reopen(&disk, Fault::Kill).unwrap());
         assert!(found == written, "flushed writes survive");

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tidewater_simulation::{
     Drives, explore, explore_backlogs_ahead, explore_backups, explore_common_points,
     explore_early_writes, explore_failover, explore_growth, explore_owner_rollback,
-    explore_pipelining, explore_preparation, explore_returns, seeds,
+    explore_pipelining, explore_preparation, explore_returns, seeds, while_upgrading,
+    with_checksums,
 };
 
 #[test]
@@ -58,6 +59,14 @@ fn incremental_backups_restore_the_disk_through_random_faults() {
 #[test]
 fn backlogs_that_are_sent_ahead_amid_random_faults_lack_no_block() {
     seeds(0..1000, explore_backlogs_ahead);
+}
+
+#[test]
+fn every_promise_holds_while_copies_leave_the_formats_of_the_last_release() {
+    for history in [explore, explore_pipelining, explore_owner_rollback] {
+        seeds(0..400, || while_upgrading(history));
+    }
+    seeds(0..200, || with_checksums(|| while_upgrading(explore)));
 }
 
 /// In this history a disk grows by less than a block while a cut waits to be sent.

@@ -1,4 +1,4 @@
-//! The layout of a record in a file. Each part takes whole blocks, so that the data needs no copy.
+//! The layout of a record in a standby's log, and in an owner's that has no stamps. Each part takes whole blocks, so that the data needs no copy.
 //!
 //! ```text
 //! frame: head | data | parity | head again
@@ -59,11 +59,8 @@ fn data_bytes(record: &Record) -> usize {
 }
 
 /// Returns the length of the frame of `record`.
-pub(crate) fn frame_bytes(record: &Record) -> u64 {
-    let size = postcard::ser_flavors::Size::default();
-    let header_bytes: usize = postcard::serialize_with_flavor(&record.header.stored(), size)
-        .expect("counting cannot fail");
-    let head_bytes = (FIXED_BYTES + header_bytes).next_multiple_of(BLOCK);
+pub(super) fn frame_bytes(record: &Record) -> u64 {
+    let head_bytes = (FIXED_BYTES + record.header.stored_bytes()).next_multiple_of(BLOCK);
     (2 * head_bytes + body_bytes(data_bytes(record))) as u64
 }
 

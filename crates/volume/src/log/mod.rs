@@ -1,4 +1,4 @@
-//! The log, which makes a group of writes durable with one write to the drive, and a [`receipt`] for that.
+//! The log, which makes a group of writes durable with one write to the drive.
 //!
 //! It is a ring of numbered [`Record`]s in a file whose blocks have all been written before, so that an
 //! append never waits for the file system's journal. The image gets the writes later. A record is
@@ -13,25 +13,30 @@
 //!
 //! - A record's place is used again only once a durable record has called it settled.
 //! - A record without data overlaps no unsettled one with data, which would be replayed over its writes.
+//!
+//! The [`stamped`] sectors tell a torn record from a damaged one, and a [`receipt`] shows one that the drive has dropped.
 
 pub(crate) mod frame;
 mod reader;
 mod receipt;
 mod record;
+mod stamped;
 
 use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_bitmap::RangeSet;
 use tidewater_ownership::Sequence;
 
-use self::frame::{Link, frame_bytes};
+use self::frame::Link;
 pub(crate) use self::reader::read_whole;
 pub use self::reader::{Found, read};
 pub(crate) use self::record::{DataSum, checksums};
 pub use self::record::{Record, RecordHeader};
+use self::stamped::Extent;
 use crate::storage::{
     Directory, File, Operation, block_on, is_media_error, reuse_or_create, set_log_aside_if_bad,
 };
@@ -40,16 +45,43 @@ use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
 /// The file is filled this much at a time, which is what a guest's request may have to wait behind.
 const FILL_BYTES: u64 = 1 << 20;
 
+/// How a log lays out its records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// In [`stamped`] sectors.
+    Stamped,
+    /// In the [`frame`]s that version 11 reads. Each append then waits for a receipt too.
+    Framed,
+}
+
+/// What a new [`Log`] begins with.
+#[derive(Clone, Copy, Debug)]
+pub struct Start {
+    /// How the log lays out its records.
+    pub form: Form,
+    /// It differs each time that the file is started over.
+    pub salt: u64,
+    /// The log's records will follow this one.
+    pub after: Sequence,
+    /// The least length of the file.
+    pub bytes: u64,
+    /// The [`Log::stamped_bytes`] of the log that has just had the file, which need not be filled again.
+    pub stamped_bytes: u64,
+}
+
 /// A log that is open for appending.
 #[derive(Debug)]
 pub struct Log {
     file: Arc<dyn File>,
+    form: Form,
     length: u64,
+    /// How far the next frame may reach. A stamped log grows only once a record has told its reader so.
+    ring_end: u64,
     /// The link of the next frame, apart from its offset.
     link: Link,
     /// The frames that must not be overwritten, oldest first. There is always one.
     kept: VecDeque<Kept>,
-    /// Whether an append has failed or was cancelled, so that nobody knows how the log ends.
+    /// Whether a write has failed or was cancelled, so that nobody knows how the log ends.
     is_broken: bool,
 }
 
@@ -65,71 +97,108 @@ struct Kept {
 #[derive(Debug)]
 pub struct Growth {
     file: Arc<dyn File>,
+    form: Form,
     added: ByteRange,
 }
 
+impl Form {
+    /// Returns the room that `record` takes.
+    pub fn frame_bytes(self, record: &Record) -> u64 {
+        match self {
+            Self::Stamped => stamped::frame_bytes(record),
+            Self::Framed => frame::frame_bytes(record),
+        }
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
+    fn fill(self, file: &Arc<dyn File>, bytes: ByteRange) -> io::Result<()> {
+        pieces(bytes, FILL_BYTES).try_for_each(|piece| {
+            let blank = match self {
+                Self::Stamped => stamped::blank(&piece),
+                Self::Framed => crate::storage::zeroes(in_memory(piece.end - piece.start)).freeze(),
+            };
+            block_on(Arc::clone(file).submit(Operation::write(piece.start, blank))).map(drop)
+        })
+    }
+}
+
 impl Log {
-    /// Starts the file `name` over, with a length of at least `bytes`. The log's records will follow
-    /// `after`, and count once the caller has synced the directory and stored `salt`. It blocks.
-    pub fn create(
-        directory: &dyn Directory,
-        name: &Path,
-        salt: u64,
-        after: Sequence,
-        bytes: u64,
-    ) -> io::Result<Self> {
-        let create = || {
-            let file = reuse_or_create(directory, name)?;
-            Self::start_over(file, salt, after, bytes.next_multiple_of(BLOCK_BYTES))
+    /// Starts the file `name` over. The log's records count once the caller has synced the directory and stored the
+    /// salt. It blocks.
+    pub fn create(directory: &dyn Directory, name: &Path, start: Start) -> io::Result<Self> {
+        let create = |start| {
+            Self::start_over(reuse_or_create(directory, name)?, start)
                 .inspect_err(|error| set_log_aside_if_bad(directory, name, error))
         };
-        match create() {
-            Err(error) if is_media_error(&error) => create(),
+        match create(start) {
+            Err(error) if is_media_error(&error) => create(Start {
+                stamped_bytes: 0,
+                ..start
+            }),
             created => created,
         }
     }
 
     #[expect(clippy::disallowed_methods, reason = "it blocks")]
-    fn start_over(file: Arc<dyn File>, salt: u64, after: Sequence, bytes: u64) -> io::Result<Self> {
-        let old_bytes = file.length()?.min(reader::FILE_BYTES_MAX) / BLOCK_BYTES * BLOCK_BYTES;
-        let length = bytes.max(old_bytes);
+    fn start_over(file: Arc<dyn File>, start: Start) -> io::Result<Self> {
+        let Start {
+            form, salt, after, ..
+        } = start;
+        let mut old_bytes = file.length()?.min(reader::FILE_BYTES_MAX) / BLOCK_BYTES * BLOCK_BYTES;
+        if form == Form::Stamped {
+            old_bytes = old_bytes.min(start.stamped_bytes);
+        }
+        let length = start.bytes.next_multiple_of(BLOCK_BYTES).max(old_bytes);
         // The file is tried out once an append has met a bad sector.
         let is_suspect = (file.drive_cache()).is_some_and(|it| it.has_refused_write());
-        fill(&file, if is_suspect { 0 } else { old_bytes }..length)?;
+        form.fill(&file, if is_suspect { 0 } else { old_bytes }..length)?;
 
         // An empty record tells a new log from one that has lost all of its records.
         let first = Record::new(after, &[]);
-        let link = Link {
-            salt,
-            offset: receipt::BYTES,
-            settled: after,
-            previous: 0,
+        let frame = receipt::BYTES..receipt::BYTES + form.frame_bytes(&first);
+        let mut log = Self {
+            file,
+            form,
+            length,
+            ring_end: length,
+            link: Link {
+                salt,
+                offset: frame.start,
+                settled: after,
+                previous: 0,
+            },
+            kept: VecDeque::new(),
+            is_broken: false,
         };
-        let (mut parts, previous) = frame::encode_sealed(&first, link, &receipt::seal(salt))?;
+        let mut parts = log.encode(&first, &frame)?;
         parts.insert(0, receipt::encode(salt, after));
-        block_on(Arc::clone(&file).submit(Operation::Write {
+        block_on(Arc::clone(&log.file).submit(Operation::Write {
             offset: 0,
             parts,
             durably: false,
         }))?;
-        file.sync()?;
-        let first = Kept {
+        log.file.sync()?;
+        log.kept.push_back(Kept {
             sequence: after,
-            frame: link.offset..link.offset + frame_bytes(&first),
+            frame,
             replayed: Vec::new(),
-        };
-        Ok(Self {
-            file,
-            length,
-            link: Link { previous, ..link },
-            kept: [first].into(),
-            is_broken: false,
-        })
+        });
+        Ok(log)
     }
 
     /// Returns the size of the file.
     pub fn length(&self) -> u64 {
         self.length
+    }
+
+    /// Returns how the log lays out its records.
+    pub fn form(&self) -> Form {
+        self.form
+    }
+
+    /// Returns how much of the file is known to have stamps.
+    pub fn stamped_bytes(&self) -> u64 {
+        self.length * u64::from(self.form == Form::Stamped && !self.is_broken)
     }
 
     fn newest(&self) -> &Kept {
@@ -158,10 +227,10 @@ impl Log {
     fn place_for(&self, record: &Record) -> Option<ByteRange> {
         let (start, end) = (self.kept[0].frame.start, self.newest().frame.end);
         let free = match start < end {
-            true => [end..self.length, receipt::BYTES..start],
+            true => [end..self.ring_end, receipt::BYTES..start],
             false => [end..start, 0..0],
         };
-        let bytes = frame_bytes(record);
+        let bytes = self.form.frame_bytes(record);
         let room = free.iter().find(|room| room.start + bytes <= room.end)?;
         (!self.is_broken && !self.would_be_overwritten(record))
             .then_some(room.start..room.start + bytes)
@@ -174,6 +243,22 @@ impl Log {
             let written = RangeSet::from_iter(record.header.ranges());
             replayed.any(|bytes| written.overlapping(bytes.clone()).next().is_some())
         }
+    }
+
+    /// Returns the parts of the next frame, which has `record` and goes to `frame`.
+    fn encode(&mut self, record: &Record, frame: &ByteRange) -> io::Result<Vec<Bytes>> {
+        let Link { salt, settled, .. } = self.link;
+        if self.form == Form::Stamped {
+            self.ring_end = self.length;
+            let ring_end = self.ring_end;
+            let extent = Extent { settled, ring_end };
+            return Ok(vec![stamped::encode(record, salt, frame, extent)?]);
+        }
+        self.link.offset = frame.start;
+        let parts;
+        (parts, self.link.previous) =
+            frame::encode_sealed(record, self.link, &receipt::seal(salt))?;
+        Ok(parts)
     }
 
     /// Makes `record` durable, on this thread's ring. Returns `false` if the log cannot
@@ -190,27 +275,13 @@ impl Log {
             self.newest().sequence.next(),
             "no record is skipped"
         );
-        self.link.offset = frame.start;
-        let salt = self.link.salt;
-        let (parts, checksum) = frame::encode_sealed(record, self.link, &receipt::seal(salt))?;
-        let write = Operation::Write {
-            offset: frame.start,
-            parts,
-            durably: true,
-        };
-        self.is_broken = true;
-        Arc::clone(&self.file).submit(write).await?;
-        if record.data().is_some() {
-            let write = Operation::Write {
-                offset: 0,
-                parts: vec![receipt::encode(salt, sequence)],
-                durably: true,
-            };
-            Arc::clone(&self.file).submit(write).await?;
+        let parts = self.encode(record, &frame)?;
+        self.write(frame.start, parts).await?;
+        if self.form == Form::Framed && record.data().is_some() {
+            let receipt = receipt::encode(self.link.salt, sequence);
+            self.write(0, vec![receipt]).await?;
         }
-        self.is_broken = false;
 
-        self.link.previous = checksum;
         let settled = self.link.settled;
         while (self.kept.pop_front_if(|kept| kept.sequence <= settled)).is_some() {}
         let replayed = record.header.ranges().filter(|_| record.data().is_some());
@@ -222,10 +293,32 @@ impl Log {
         Ok(true)
     }
 
+    /// Durably notes that the newest record is durable. An error has the same effect as one of [`Log::append`].
+    pub async fn write_receipt(&mut self) -> io::Result<()> {
+        if self.is_broken {
+            return Ok(());
+        }
+        let receipt = receipt::encode(self.link.salt, self.newest().sequence);
+        self.write(0, vec![receipt]).await
+    }
+
+    async fn write(&mut self, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
+        let write = Operation::Write {
+            offset,
+            parts,
+            durably: true,
+        };
+        self.is_broken = true;
+        Arc::clone(&self.file).submit(write).await?;
+        self.is_broken = false;
+        Ok(())
+    }
+
     /// Returns what would make the ring `bytes` long.
     pub fn growth(&self, bytes: u64) -> Growth {
         Growth {
             file: Arc::clone(&self.file),
+            form: self.form,
             added: self.length..bytes.max(self.length).next_multiple_of(BLOCK_BYTES),
         }
     }
@@ -235,6 +328,9 @@ impl Log {
         if Arc::ptr_eq(&growth.file, &self.file) {
             self.length = self.length.max(growth.added.end);
         }
+        if self.form == Form::Framed {
+            self.ring_end = self.length;
+        }
     }
 }
 
@@ -242,15 +338,7 @@ impl Growth {
     /// Durably gives the file its new blocks. The log must not be started over or extended from the
     /// call of [`Log::growth`] until this returns. It blocks.
     pub fn prepare(&self) -> io::Result<()> {
-        fill(&self.file, self.added.clone())?;
+        self.form.fill(&self.file, self.added.clone())?;
         self.file.sync()
     }
-}
-
-#[expect(clippy::disallowed_methods, reason = "it blocks")]
-fn fill(file: &Arc<dyn File>, bytes: ByteRange) -> io::Result<()> {
-    pieces(bytes, FILL_BYTES).try_for_each(|piece| {
-        let zeroes = crate::storage::zeroes(in_memory(piece.end - piece.start)).freeze();
-        block_on(Arc::clone(file).submit(Operation::write(piece.start, zeroes))).map(drop)
-    })
 }

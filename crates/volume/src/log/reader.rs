@@ -12,6 +12,7 @@ use tidewater_ownership::Sequence;
 use super::frame::Head;
 use super::receipt;
 use super::record::Record;
+use super::stamped::Frames;
 use crate::error::VolumeError;
 use crate::storage::{
     Directory, File, Operation, block_on, is_media_error, read_each_block, sync_and_evict,
@@ -33,7 +34,7 @@ pub struct Found {
 /// Reads the log that has this `salt`. The caller knows the records up to `settled` to be settled. Returns
 /// `None` if there is no trace of such a log.
 ///
-/// It fails if a record is beyond repair, other than a last one without a receipt, which a power cut may have torn. It blocks.
+/// It fails if a record is beyond repair, other than a last one that a power cut may have torn. It blocks.
 pub fn read(
     directory: &dyn Directory,
     name: &Path,
@@ -44,6 +45,9 @@ pub fn read(
         return Ok(None);
     };
     let (log, unreadable) = read_whole(&file)?;
+    if let Some(frames) = Frames::find(&log, salt) {
+        return frames.read(settled, true).map(Some);
+    }
     let offsets = (0..log.len()).step_by(in_memory(BLOCK_BYTES));
     let heads = offsets.filter_map(|offset| Head::parse(&log[offset..], offset as u64, salt));
     let heads = BTreeMap::from_iter(heads.map(|head| (head.header.sequence, head)));

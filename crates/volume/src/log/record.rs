@@ -89,6 +89,12 @@ impl RecordHeader {
         (self, &self.hashes)
     }
 
+    /// Returns the length of that once it is encoded.
+    pub(super) fn stored_bytes(&self) -> usize {
+        let size = postcard::ser_flavors::Size::default();
+        postcard::serialize_with_flavor(&self.stored(), size).expect("counting cannot fail")
+    }
+
     fn checksums(&self) -> impl Iterator<Item = DataSum> {
         let mut hashes = self.hashes.iter().copied();
         self.checksums.iter().map(move |&crc| DataSum {

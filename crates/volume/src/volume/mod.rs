@@ -485,6 +485,12 @@ impl Volume {
         Ok(())
     }
 
+    /// Lets the copy's files take layouts that the previous release refuses. Call this once no host can go back to that.
+    /// It never waits for I/O.
+    pub fn allow_newest_format(&self) {
+        self.state.allow_newest_format();
+    }
+
     /// Makes one small durable write that changes nothing, so that the caller can time this copy's drive. It blocks.
     pub fn try_drive(&self) -> io::Result<()> {
         self.state.rewrite()

@@ -24,6 +24,7 @@ use tidewater_ownership::{
     Change, CopyMachine, DiskRecord, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent, Input,
     IoLimits, OwnershipMachine, Role, Situation, Timing, Validity,
 };
+use tidewater_version::Version;
 use tidewater_volume::{Volume, unblock};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -143,6 +144,9 @@ pub(crate) fn start(
         finished: CancellationToken::new(),
     });
     super::checksums::start_if_due(&copy);
+    if context.has_version(Version::STAMPED_LOGS) {
+        copy.volume.allow_newest_format();
+    }
     let task = CopyTask {
         copy: Arc::clone(&copy),
         machine: CopyMachine::new(ownership, &Timing::DEFAULT),
@@ -190,6 +194,10 @@ impl CopyTask {
                 attachments::keep_enforced(&copy),
                 backups::keep_shared(&copy),
                 super::checksums::keep_checked(&copy),
+                async {
+                    copy.context.await_version(Version::STAMPED_LOGS).await;
+                    copy.volume.allow_newest_format();
+                },
                 space::keep_provisioned(&copy),
                 rebuild::rebuild_if_asked(&copy)
             )

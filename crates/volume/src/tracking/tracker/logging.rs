@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures_util::future::join;
 use tidewater_ownership::Sequence;
@@ -12,9 +13,8 @@ use super::Tracker;
 use super::pipeline::{Contents, Pipeline, Sealing};
 use crate::crash;
 use crate::image::Image;
-use crate::log::frame::frame_bytes;
-use crate::log::{Log, Record};
-use crate::state::LOG_FILE;
+use crate::log::{Form, Log, Record, Start};
+use crate::state::{LOG_FILE, StateFile};
 use crate::storage::{
     Directory, Word, block_on, file_clock, is_blocking, is_out_of_space, on_blocking_thread,
     unblock,
@@ -179,7 +179,7 @@ impl Tracker {
 
     /// Logs `batch`, and returns `false` if the log cannot take it.
     async fn append_if_open(&self, log: &mut Option<Log>, batch: &Batch) -> io::Result<bool> {
-        let Some(log) = log else {
+        let Some(log) = log.as_mut().filter(|it| it.form() == form_for(&self.state)) else {
             return Ok(false);
         };
         match self.append(log, batch).await {
@@ -198,7 +198,7 @@ impl Tracker {
             self.update(|pipeline| (pipeline.settled(), pipeline.contents_for(batch)));
         log.settle(settled);
         let mut record = batch.record();
-        let bytes = frame_bytes(&record);
+        let bytes = log.form().frame_bytes(&record);
         if contents != Contents::Bare
             && bytes > log.length() / 4
             && self.grown_bytes(log) > log.length()
@@ -228,6 +228,9 @@ impl Tracker {
         }
         self.update(|pipeline| {
             pipeline.note_logged(batch.sequence, contents);
+            if log.form() == Form::Stamped && contents != Contents::Bare {
+                pipeline.want_receipt(Instant::now());
+            }
             if log.is_half_full() {
                 pipeline.want_room_in_log();
             }
@@ -235,7 +238,16 @@ impl Tracker {
         self.logged.notify_waiters();
     }
 
-    /// Replaces a log that is full or broken with one that has `batch`. All earlier batches must be settled,
+    /// Gives an idle log its receipt. One that is in use has a later record to vouch for the last.
+    pub(super) async fn write_receipt(&self) -> io::Result<()> {
+        let mut log = self.log.lock().await;
+        match log.as_mut() {
+            Some(log) if self.update(Pipeline::is_receipt_next) => log.write_receipt().await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Replaces a log that is full, broken or of an old form with one that has `batch`. All earlier batches must be settled,
     /// and the caller must hold the index. It blocks.
     #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn restart_log(&self, log: &mut Option<Log>, batch: &Batch) -> io::Result<()> {
@@ -246,9 +258,10 @@ impl Tracker {
         } else {
             0
         };
+        let mut stamped_bytes = log.as_ref().map_or(0, Log::stamped_bytes);
         self.close_settled_log(log)?;
-        let directory = &*self.directory;
-        let bare_bytes = frame_bytes(&Record::without_data(batch.record().header));
+        let (directory, form) = (&*self.directory, form_for(&self.state));
+        let bare_bytes = form.frame_bytes(&Record::without_data(batch.record().header));
         let bytes = directory
             .limits()
             .log_bytes_min
@@ -257,7 +270,14 @@ impl Tracker {
         let logged = self.pipeline.lock().logged();
         let (salt, new, contents) = directory.reserve().spend(bytes, || {
             let salt = directory.salt()?;
-            let mut new = Log::create(directory, Path::new(LOG_FILE), salt, logged, bytes)?;
+            let start = Start {
+                form,
+                salt,
+                after: logged,
+                bytes,
+                stamped_bytes: std::mem::take(&mut stamped_bytes),
+            };
+            let mut new = Log::create(directory, Path::new(LOG_FILE), start)?;
             let contents = block_on(self.append(&mut new, batch))?;
             Ok((salt, new, contents.expect("a new log has room")))
         })?;
@@ -315,6 +335,14 @@ impl Tracker {
             log.extend(&growth);
         }
         Ok(())
+    }
+}
+
+/// Returns the form that a log should have, if the next update of `state` names it.
+pub(super) fn form_for(state: &StateFile) -> Form {
+    match state.has_newest_format() {
+        true => Form::Stamped,
+        false => Form::Framed,
     }
 }
 

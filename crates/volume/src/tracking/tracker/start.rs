@@ -8,12 +8,12 @@ use std::time::Instant;
 use tokio::sync::Notify;
 
 use super::admission::Admission;
-use super::logging::first_log_bytes;
+use super::logging::{first_log_bytes, form_for};
 use super::pipeline::Pipeline;
 use super::{Index, Tracker, remove_files};
 use crate::image::{Image, WriteDepth};
 use crate::legacy::old_logs;
-use crate::log::Log;
+use crate::log::{Log, Start};
 use crate::provenance::FileHistory;
 use crate::replica::CopyOnWriteImage;
 use crate::state::{Cache, LOG_FILE, STATE_FILE, StateFile};
@@ -127,9 +127,14 @@ impl Tracker {
         old_logs::remove(&**directory)?;
         let bytes = first_log_bytes(&**directory, image)?;
         let (salt, log) = directory.reserve().spend(bytes, || {
-            let salt = directory.salt()?;
-            Log::create(&**directory, Path::new(LOG_FILE), salt, sequence, bytes)
-                .map(|log| (salt, log))
+            let start = Start {
+                form: form_for(state),
+                salt: directory.salt()?,
+                after: sequence,
+                bytes,
+                stamped_bytes: 0,
+            };
+            Log::create(&**directory, Path::new(LOG_FILE), start).map(|log| (start.salt, log))
         })?;
         let mut file = ChangeIndex::new(directory, state, staging_salt, sequence);
         // Recovery has synced the image.

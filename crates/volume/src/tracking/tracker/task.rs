@@ -65,6 +65,7 @@ impl Tracker {
         match stage {
             Stage::Log => self.log_through(sequence, |_| ()).await,
             Stage::Apply => self.log_and_apply(sequence).await,
+            Stage::Receipt => self.write_receipt().await,
             Stage::Sync => {
                 let wants_room = self.pipeline.lock().wants_room_in_log();
                 self.settle().await?;
@@ -114,6 +115,7 @@ impl TrackerTask {
             (_, Ok(())) => {}
             _ if is_halted => {}
             (Stage::Sync, Err(error)) => tracing::warn!(%error, "cannot sync the image"),
+            (Stage::Receipt, Err(error)) => tracing::warn!(%error, "cannot write to the log"),
             (Stage::Log | Stage::Apply, Err(error)) => {
                 tracing::error!(%error, "cannot apply the guest's staged writes; will try again");
             }

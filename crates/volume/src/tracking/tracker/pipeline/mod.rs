@@ -25,6 +25,8 @@ use crate::write_op::WriteOp;
 /// How long a write that nobody waits for stays staged, so that later writes can share its record in
 /// the log. The value is a judgement, and was not measured.
 const BATCH_DELAY: Duration = Duration::from_millis(5);
+/// How long a log is idle before it gets a receipt. A timer may be 1 ms late, and the receipt is promised within 5 ms.
+const RECEIPT_DELAY: Duration = Duration::from_millis(3);
 /// How long the image may hold unsynced writes, which are sent again after a crash.
 /// `journal/data-path.md` measures the stalls at this interval, but records no comparison with
 /// another.
@@ -46,9 +48,11 @@ pub(super) enum Stage {
     Apply,
     /// Syncs the image, and settles the batches that it has.
     Sync,
+    /// Notes in an idle log that its last record is durable.
+    Receipt,
 }
 
-const STAGES: [Stage; 3] = [Stage::Apply, Stage::Log, Stage::Sync];
+const STAGES: [Stage; 4] = [Stage::Apply, Stage::Log, Stage::Sync, Stage::Receipt];
 
 /// When a stage should start. An earlier time compares as less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,7 +94,7 @@ pub(super) struct Fault {
 #[derive(Debug)]
 struct Schedule {
     /// For each [`Stage`], the earliest time at which it may start. That is never while it runs.
-    not_before: [Due; 3],
+    not_before: [Due; 4],
     /// When the task will next look at the pipeline without being woken.
     wakes: Due,
     is_parked: bool,
@@ -142,6 +146,8 @@ pub(super) struct Pipeline {
     apply_wanted: Sequence,
     /// Since when there has been work for [`Stage::Sync`].
     unsynced_since: Option<Instant>,
+    /// When the last record with data was logged, if [`Stage::Receipt`] has not started since.
+    unconfirmed_since: Option<Instant>,
     /// The failures of [`Stage::Log`] and [`Stage::Apply`], each until a retry succeeds.
     faults: [Option<Fault>; 2],
     /// How often in a row the task has failed at [`Stage::Apply`].
@@ -186,6 +192,7 @@ impl Pipeline {
             flushed_cost_bytes: None,
             apply_wanted: Sequence::ZERO,
             unsynced_since: Some(now),
+            unconfirmed_since: None,
             faults: [None, None],
             refusals: 0,
             schedule: None,
@@ -397,6 +404,16 @@ impl Pipeline {
         self.unsynced_since.get_or_insert(now);
     }
 
+    /// Records that a record with data has been logged without a receipt.
+    pub(super) fn want_receipt(&mut self, now: Instant) {
+        self.unconfirmed_since = Some(now);
+    }
+
+    /// Whether the log is still idle since [`Stage::Receipt`] has started.
+    pub(super) fn is_receipt_next(&mut self) -> bool {
+        self.unconfirmed_since.is_none() && !self.is_halted
+    }
+
     /// Records that the log is short of room, so that its records must be settled at once.
     pub(super) fn want_room_in_log(&mut self) {
         self.wants_room_in_log = true;
@@ -553,7 +570,7 @@ impl Pipeline {
     pub(super) fn attach_task(&mut self) -> bool {
         let is_first = self.schedule.is_none();
         self.schedule.get_or_insert(Schedule {
-            not_before: [Due::Now; 3],
+            not_before: [Due::Now; 4],
             wakes: Due::Now,
             is_parked: false,
         });
@@ -596,6 +613,10 @@ impl Pipeline {
                 self.unsynced_since = None;
                 self.applied
             }
+            Stage::Receipt => {
+                self.unconfirmed_since = None;
+                self.logged
+            }
         };
         Some((stage, sequence))
     }
@@ -606,6 +627,7 @@ impl Pipeline {
         self.refusals += u32::from(stage == Stage::Apply && !has_succeeded);
         let not_before = match stage {
             _ if has_succeeded => Due::Now,
+            Stage::Receipt => Due::Now,
             Stage::Log | Stage::Apply => Due::At(now + RETRY_INTERVAL),
             Stage::Sync => {
                 self.want_sync(now);
@@ -659,6 +681,9 @@ impl Pipeline {
                 }
                 _ => Due::Never,
             },
+            Stage::Receipt => {
+                (self.unconfirmed_since).map_or(Due::Never, |since| Due::At(since + RECEIPT_DELAY))
+            }
             Stage::Sync if self.wants_room_in_log => Due::Now,
             Stage::Sync => {
                 // A crash before the first sync voids every checkpoint, so that sync does not wait.
