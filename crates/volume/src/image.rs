@@ -351,6 +351,28 @@ impl Image {
         (self.state.as_ref()).map_or(Ok(()), |it| it.raise_format(format))
     }
 
+    /// Makes sure that the previous release cannot open this image's copy. It blocks.
+    pub(crate) fn take_newest_format(&self) -> io::Result<()> {
+        let format = tidewater_version::FILE_FORMAT;
+        (self.state.as_ref()).map_or(Ok(()), |it| it.raise_format(format))
+    }
+
+    /// Makes every finished write durable, and makes sure that the checksums need no record of any log. It blocks.
+    pub(crate) fn sync_and_end_listing(&self) -> io::Result<()> {
+        self.sync_with(Checksums::end_listing)
+    }
+
+    /// Like [`Image::sync_and_end_listing`], for just the records that have been applied.
+    pub(crate) fn sync_and_shorten_listing(&self) -> io::Result<()> {
+        self.sync_with(Checksums::shorten_listing)
+    }
+
+    fn sync_with(&self, settle: fn(&Checksums) -> io::Result<()>) -> io::Result<()> {
+        let wanted = self.write_count();
+        self.checksums.as_deref().map_or(Ok(()), settle)?;
+        self.sync_through(wanted, self.sync_counter.as_deref())
+    }
+
     /// Adds a guest's write to the write heat map.
     pub(crate) fn record_write(&self, blocks: BlockRange) {
         self.heat_map
@@ -375,7 +397,7 @@ impl Image {
     /// Makes every finished write durable, and then raises the sync counter if the image has one.
     /// Callers that arrive together share one sync.
     pub fn sync(&self) -> io::Result<()> {
-        self.sync_and_raise(self.sync_counter.as_deref())
+        self.sync_through(self.write_count(), self.sync_counter.as_deref())
     }
 
     /// Like [`Image::sync`], but also for changes of the file that have not been counted.
@@ -386,7 +408,7 @@ impl Image {
 
     /// Like [`Image::sync`], but leaves the sync counter for a later [`Image::raise_sync_counter`].
     pub(crate) fn sync_data_only(&self) -> io::Result<()> {
-        self.sync_and_raise(None)
+        self.sync_through(self.write_count(), None)
     }
 
     /// Like [`Image::sync_data_only`], on this thread's ring.
@@ -440,8 +462,7 @@ impl Image {
     }
 
     #[expect(clippy::disallowed_methods, reason = "it blocks")]
-    fn sync_and_raise(&self, sync_counter: Option<&SyncCounter>) -> io::Result<()> {
-        let wanted = self.write_count();
+    fn sync_through(&self, wanted: u64, sync_counter: Option<&SyncCounter>) -> io::Result<()> {
         let mut synced = block_on(self.synced.lock());
         self.check().inspect_err(|_| self.store_failure())?;
         if *synced < wanted {

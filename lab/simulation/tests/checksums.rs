@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Validity};
 use tidewater_simulation::{
     Disk, Fault, SilentFault, explore, explore_backups, explore_common_points,
-    explore_early_writes, explore_growth, explore_owner_rollback, explore_returns, new_identity,
-    seeds, with_checksums,
+    explore_early_writes, explore_growth, explore_owner_rollback, explore_pipelining,
+    explore_returns, new_identity, seeds, with_checksums,
 };
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{
@@ -61,6 +61,9 @@ impl Host {
         let volume = Arc::new(with_checksums(create).unwrap());
         let host = Self { disk, volume };
         host.sums().start();
+        if fastrand::u8(..4) > 0 {
+            host.volume.allow_newest_format();
+        }
         host
     }
 
@@ -760,8 +763,9 @@ fn no_checksum_is_taken_from_a_page_that_the_drive_lacks() {
 
 #[test]
 fn moves_standbys_and_backups_keep_every_promise_with_checksums() {
-    let histories: [fn(); 7] = [
+    let histories: [fn(); 8] = [
         explore,
+        explore_pipelining,
         explore_early_writes,
         explore_growth,
         explore_returns,

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_bitmap::RangeSet;
 
 use super::damage::{BlockDamage, DamagedBlocks};
+use super::listing::Listing;
 use super::sums::{Sums, SumsChange};
 use super::{DRAFT_FILE, LOG_FILE, RETIRED_FILE, remove_files};
 use crate::error::{Corruption, VolumeError};
@@ -35,6 +36,8 @@ pub(super) enum SumsEntry {
     Changed(Vec<SumsChange>),
     /// It replaces the one before it, and every [`SumsEntry::Opened`] so far.
     Settled(Settlement),
+    /// The blocks of these records are open too. It replaces the one before it. Only format 7 has it.
+    Listed(Option<Listing>),
 }
 
 /// What holds once the changes so far are in the log.
@@ -47,6 +50,15 @@ pub(super) struct Settlement {
     pub open: Runs,
     /// The blocks that are known to be wrong.
     pub damaged: BTreeMap<u64, BlockDamage>,
+}
+
+/// What a log holds.
+#[derive(Debug, Default)]
+pub(super) struct Logged {
+    pub sums: Sums,
+    /// It has all the blocks that the log itself leaves open.
+    pub last: Settlement,
+    pub listing: Option<Listing>,
 }
 
 /// Names one log, and says how far it has got.
@@ -74,10 +86,8 @@ pub(super) enum Log {
 }
 
 impl Log {
-    /// Reads the log, if there is one. The settlement has all the blocks that it leaves open.
-    pub(super) fn recover(
-        directory: &dyn Directory,
-    ) -> io::Result<Option<(Self, Sums, Settlement)>> {
+    /// Reads the log, if there is one.
+    pub(super) fn recover(directory: &dyn Directory) -> io::Result<Option<(Self, Logged)>> {
         let Some(file) = directory.open(Path::new(LOG_FILE))? else {
             return Ok(None);
         };
@@ -86,11 +96,12 @@ impl Log {
         let (mut reader, salt) = reader_of(Arc::clone(&file))?;
         let mut end = LogEnd { salt, entries: 0 };
         let (mut sums, mut opened) = (Sums::default(), Runs::new());
-        let (mut last, mut summary_bytes) = (None, None);
+        let (mut last, mut summary_bytes, mut listing) = (None, None, None);
         while let Some((entry, _)) = reader.read()? {
             end.entries += 1;
             match entry {
                 SumsEntry::Opened(runs) => opened.extend(runs),
+                SumsEntry::Listed(records) => listing = records,
                 SumsEntry::Changed(changes) => changes.iter().for_each(|it| sums.apply(it)),
                 SumsEntry::Settled(settlement) => {
                     opened.clear();
@@ -117,8 +128,11 @@ impl Log {
                 summary_bytes,
                 end,
             },
-            sums,
-            last,
+            Logged {
+                sums,
+                last,
+                listing,
+            },
         )))
     }
 

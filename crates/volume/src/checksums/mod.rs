@@ -11,7 +11,7 @@
 //! 3. A block that a crash has left open, or that a failed write may have changed, is *unproven*. It is not checked until it has
 //!    been written again, or read in the background. The blocks of an image that had no checksums start out so too.
 //!
-//! A batch opens just its own blocks. A single write opens a whole region, which stays open while it is in use. So
+//! A batch opens just its own blocks, and one from a log needs no sync for that (see [`listing`]). A single write opens a whole region, which stays open while it is in use. So
 //! damage goes unnoticed if nothing has read it before a power cut that finds its block open. After a kill, [`written`]
 //! tells what the open blocks should hold. Damage that has been found is logged before it is reported, if
 //! the drive takes that. `journal/checksums.md` has the other designs.
@@ -21,8 +21,10 @@
 //! Locks are taken in this order: `upkeep`, a range, `settling`, `log`, `state`.
 
 mod after_kill;
+mod crash;
 mod damage;
 mod file;
+mod listing;
 mod log;
 mod pending;
 mod state;
@@ -39,10 +41,12 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use tidewater_ownership::DiskName;
 
-use self::log::{Log, Settlement, SumsEntry, read_damage, runs_of, store_damage};
+pub(crate) use self::crash::Crash;
+pub(crate) use self::listing::{Listing, ListingLog};
+use self::log::{Log, Logged, Settlement, SumsEntry, read_damage, runs_of, store_damage};
 pub(crate) use self::state::Intent;
 use self::state::State;
-use self::sums::{Sums, SumsChange};
+use self::sums::SumsChange;
 pub use self::table::sums_of;
 use self::upkeep::{Upkeep, entries_of};
 use self::written::Written;
@@ -51,8 +55,7 @@ use crate::image::Image;
 use crate::provenance::seal;
 use crate::state::Identity;
 use crate::storage::{
-    Directory, File, FileTime, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space,
-    unblock,
+    Directory, File, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space, unblock,
 };
 use crate::units::{BlockRange, BlockSet, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
@@ -102,13 +105,11 @@ pub struct Checksums {
 impl Checksums {
     /// Opens the checksums of the image in `file`. If it has none, or their log is damaged, all its data is unproven.
     /// A drive that fails as a whole is waited for, because the log may be all that knows of some damage.
-    ///
-    /// An image that is known to have kept its unsynced writes comes with the time of its last write, as `cached`.
     pub(crate) fn open(
         directory: &Arc<dyn Directory>,
         disk: &DiskName,
         file: Arc<dyn File>,
-        cached: Option<FileTime>,
+        crash: &Crash,
     ) -> io::Result<Self> {
         let length = file.length()?;
         // A page whose write-back once failed looks clean, and a checksum of it would not fit what the drive has.
@@ -120,7 +121,14 @@ impl Checksums {
             }
             recovered => recovered?,
         };
-        let (log, sums, mut last) = match recovered {
+        let (
+            log,
+            Logged {
+                sums,
+                mut last,
+                listing,
+            },
+        ) = match recovered {
             Some(recovered) => recovered,
             None => {
                 Self::discard(&**directory)?;
@@ -131,21 +139,34 @@ impl Checksums {
                     damaged: read_damage(&**directory, RETIRED_FILE)?.unwrap_or_default(),
                     ..Settlement::default()
                 };
-                (Log::Absent, Sums::default(), first)
+                (
+                    Log::Absent,
+                    Logged {
+                        last: first,
+                        ..Logged::default()
+                    },
+                )
             }
         };
         let (mut state, mut changes) = (State::default(), Vec::new());
         if let Some(end) = log.end() {
             if let Some(listed) = Written::recover(&**directory, end)? {
                 let written = listed.blocks();
-                let open = (last.open.iter()).flat_map(|run| written.overlapping(run.numbers()));
-                last.open = runs_of(&open.collect());
-                if let Some(modified) = cached {
+                last.open = runs_of(&written);
+                if let Some(modified) = crash.cached {
                     changes = listed.into_changes(&file, modified)?;
                     // The list of damaged blocks may be from before their writes.
                     let damaged = last.damaged.keys().map(|it| BlockRange::single(*it));
                     last.open = damaged.filter(|it| sums::covers(&written, *it)).collect();
                 }
+            } else if let Some(listing) = listing {
+                let listed = crash.blocks_of(&**directory, listing)?;
+                last.open.extend(listed.unwrap_or_else(|| {
+                    tracing::warn!(
+                        "a log is damaged or gone, so the checksums will be computed anew"
+                    );
+                    vec![BlockRange::covering(0..length)]
+                }));
             }
             // A crash may have come between a settling and the change of that list.
             if read_damage(&**directory, RETIRED_FILE)?.unwrap_or_default() != last.damaged {
@@ -160,7 +181,7 @@ impl Checksums {
         changes.extend(last.open.into_iter().map(SumsChange::Unproven));
         let written = Written::create(&**directory, log.end().unwrap_or_default(), &changes);
         changes.into_iter().for_each(|change| state.change(change));
-        state.written = written;
+        (state.written, state.listings.stored) = (written, listing);
         Ok(Self {
             directory: Arc::clone(directory),
             disk: disk.clone(),
@@ -188,6 +209,7 @@ impl Checksums {
         directory: &Arc<dyn Directory>,
         identity: &Identity,
         file: &Arc<dyn File>,
+        crash: &Crash,
         wrong: &[ByteRange],
     ) -> io::Result<bool> {
         let log = directory.metadata(Path::new(LOG_FILE));
@@ -195,7 +217,7 @@ impl Checksums {
         if times.is_none_or(|(image, log)| image.modified >= log.modified) {
             return Ok(false);
         }
-        let sums = Self::open(directory, &identity.name, Arc::clone(file), None)?;
+        let sums = Self::open(directory, &identity.name, Arc::clone(file), crash)?;
         let fails_check = |bytes: &ByteRange| {
             let read = block_on(sums.read_with_sums(BlockRange::covering(bytes.clone())));
             read.is_ok_and(|(_, found, right)| found != right)
@@ -209,9 +231,10 @@ impl Checksums {
         directory: &Arc<dyn Directory>,
         identity: &Identity,
         file: &Arc<dyn File>,
+        crash: &Crash,
         wrong: &[ByteRange],
     ) -> io::Result<()> {
-        let sums = Self::open(directory, &identity.name, Arc::clone(file), None)?;
+        let sums = Self::open(directory, &identity.name, Arc::clone(file), crash)?;
         if !sums.is_started() {
             return Ok(());
         }
@@ -265,10 +288,11 @@ impl Checksums {
     pub(crate) fn attach(&self, image: &Arc<Image>) -> io::Result<()> {
         self.image.get_or_init(|| Arc::downgrade(image));
         // The log may have come with the image from an earlier copy.
-        match self.is_started() {
-            true => self.shut_out_older_versions(),
-            false => Ok(()),
+        if self.is_started() {
+            self.shut_out_older_versions()?;
         }
+        // Recovery is about to start the listed log over.
+        self.end_listing()
     }
 
     /// Those would keep up neither the checksums nor the map of holes, which can therefore begin now.

@@ -9,6 +9,7 @@ use slab::Slab;
 use tidewater_bitmap::RangeSet;
 
 use super::damage::{BlockDamage, DamagedBlocks};
+use super::listing::Listings;
 use super::log::runs_of;
 use super::sums::{Sums, SumsChange, by_page, covers};
 use super::table::{PAGE_BLOCKS, Page, UNKNOWN};
@@ -32,6 +33,8 @@ pub(super) struct State {
     pub unlogged: Vec<SumsChange>,
     /// The blocks that may be written. The log calls at least these open.
     pub open: RangeSet,
+    /// The records that stand for some of those.
+    pub listings: Listings,
     /// What the open blocks hold, for the next process.
     pub written: Written,
     /// The blocks of each [`Intent`].

@@ -17,6 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_device::Buffer;
 
 use super::damage::sum_of_sectors;
+use super::listing::Listings;
 use super::log::{self, Log, Settlement, SumsEntry, runs_of};
 use super::state::State;
 use super::sums::{SumsChange, blocks_of};
@@ -63,6 +64,7 @@ impl Checksums {
         let state = self.state.lock();
         !(has_log && state.unlogged.is_empty() && state.open.is_empty())
             || state.damaged != state.confirmed
+            || state.listings.stored != state.listings.next
             || state.sums.pending.len() > self.directory.limits().pending_sums / IDLE_SHARE
     }
 
@@ -110,7 +112,9 @@ impl Checksums {
             *self.log.lock() = Log::Closed;
             return Ok(());
         }
-        self.state.lock().regions = Default::default();
+        let (settling, mut state) = (self.settling.lock(), self.state.lock());
+        (state.regions, state.listings.next) = Default::default();
+        drop((state, settling));
         let settled = self
             .settle(false)
             .inspect_err(|_| self.close_unwritten_blocks());
@@ -167,13 +171,18 @@ impl Checksums {
         }
     }
 
-    fn settle_alone(&self, _settling: &MutexGuard<()>, is_forced: bool) -> io::Result<()> {
+    pub(super) fn settle_alone(
+        &self,
+        _settling: &MutexGuard<()>,
+        is_forced: bool,
+    ) -> io::Result<()> {
         let has_log = matches!(*self.log.lock(), Log::Open { .. });
         let mut state = self.state.lock();
         let was_open = state.close_idle_blocks();
         let is_current =
             was_open.is_none() && state.unlogged.is_empty() && state.damaged == state.confirmed;
-        if is_current && has_log && !is_forced {
+        let Listings { stored, next } = state.listings;
+        if is_current && stored == next && has_log && !is_forced {
             return Ok(());
         }
         let (changes, damaged) = (state.take_unlogged(), state.damaged.clone());
@@ -197,7 +206,10 @@ impl Checksums {
             ..self.settlement(&self.state.lock())
         };
         let entries = entries_of(changes).chain([SumsEntry::Settled(settlement)]);
-        self.append(&mut log, entries.collect())?;
+        // A crash between the two leaves the earlier listing, which covers more.
+        let listed = (next != stored).then_some(SumsEntry::Listed(next));
+        self.append(&mut log, entries.chain(listed).collect())?;
+        self.state.lock().listings.stored = next;
         if has_new_list {
             log::store_damage(&*self.directory, &damaged, is_outdated)?;
         }
@@ -249,7 +261,7 @@ impl Checksums {
         let unproven = runs_of(&state.sums.unproven)
             .into_iter()
             .map(SumsChange::Unproven);
-        let settlement = self.settlement(&state);
+        let (settlement, listing) = (self.settlement(&state), state.listings.stored);
         drop(state);
         expect_room(&*self.directory, bytes_max)?;
         let mut from = 0;
@@ -264,6 +276,7 @@ impl Checksums {
         }])
         .chain(pending)
         .chain(entries_of(unproven))
+        .chain(listing.map(|it| SumsEntry::Listed(Some(it))))
         .chain([SumsEntry::Settled(settlement)]);
         let announce = |end| self.state.lock().written.expect(end);
         log.replace(&*self.directory, entries, announce)?;

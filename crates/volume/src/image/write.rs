@@ -5,7 +5,7 @@
 //!
 //! 1. It shows both to the [`Preserver`], if there is one, which saves the two blocks.
 //! 2. It secures the [`Room`] that the caller has asked for.
-//! 3. It opens both blocks in the checksums, with one sync.
+//! 3. It opens both blocks in the checksums. That takes a sync, unless a log's record lists them.
 //! 4. It makes the trim, and then gives the drive the data, many requests at once.
 //!
 //! The first three steps may block, and so run through [`unblock`] while the batch has no request on the drive.
@@ -21,7 +21,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use super::{Image, WriteDepth};
-use crate::checksums::Intent;
+use crate::checksums::{Intent, Listing};
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::storage::{Access, Operation, Word, file_clock, is_out_of_space, unblock};
@@ -59,6 +59,8 @@ pub(crate) struct WriteBatch<'a> {
     /// Whether the checksums open whole regions, so that the next writes there need no sync. A power cut then costs
     /// those regions their checksums.
     opens_regions: bool,
+    /// The durable records of a log that have these writes, and can stand for their opening.
+    records: Option<Listing>,
     is_preserved: bool,
     turns: Option<&'a CopyQueue>,
     depth: Option<&'a WriteDepth>,
@@ -71,6 +73,7 @@ impl<'a> WriteBatch<'a> {
         Self {
             writes,
             opens_regions: false,
+            records: None,
             is_preserved: false,
             turns: None,
             depth: None,
@@ -93,6 +96,11 @@ impl<'a> WriteBatch<'a> {
             turns: Some(turns),
             ..Self::new(writes)
         }
+    }
+
+    /// Says that the writes are among the durable `records` of a log, so that they need no sync of their own.
+    pub(crate) fn listed_in(self, records: Option<Listing>) -> Self {
+        Self { records, ..self }
     }
 
     /// Keeps to `depth`, and tells `on_written` the size of each part of the data that has landed.
@@ -137,7 +145,12 @@ impl Image {
             .await?;
         }
         let _intent = self
-            .open_checksums(batch.writes, batch.opens_regions, batch.turns.is_some())
+            .open_checksums(
+                batch.writes,
+                batch.opens_regions,
+                batch.turns.is_some(),
+                batch.records,
+            )
             .await?;
 
         let turns = batch.turns;
@@ -199,14 +212,17 @@ impl Image {
         writes: &[WriteOp],
         opens_regions: bool,
         is_copy: bool,
+        records: Option<Listing>,
     ) -> io::Result<Option<Intent>> {
         let Some(sums) = self.checksums.as_ref().filter(|it| it.is_started()) else {
             return Ok(None);
         };
         sums.make_room().await?;
-        match opens_regions {
-            true => sums.open_regions(writes, is_copy).await.map(|()| None),
-            false => sums.intend(writes).await.map(Some),
+        let may_list = self.state.as_ref().is_some_and(|it| it.has_newest_format());
+        match records.filter(|_| may_list) {
+            Some(records) => sums.intend_listed(writes, records).await.map(Some),
+            None if opens_regions => sums.open_regions(writes, is_copy).await.map(|()| None),
+            None => sums.intend(writes).await.map(Some),
         }
     }
 

@@ -32,8 +32,8 @@ use tidewater_bitmap::RangeSet;
 use tidewater_ownership::Sequence;
 
 use self::frame::Link;
-pub(crate) use self::reader::read_whole;
 pub use self::reader::{Found, read};
+pub(crate) use self::reader::{blocks_after, read_whole};
 pub(crate) use self::record::{DataSum, checksums};
 pub use self::record::{Record, RecordHeader};
 use self::stamped::Extent;

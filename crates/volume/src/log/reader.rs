@@ -17,7 +17,7 @@ use crate::error::VolumeError;
 use crate::storage::{
     Directory, File, Operation, block_on, is_media_error, read_each_block, sync_and_evict,
 };
-use crate::units::{BLOCK_BYTES, in_memory};
+use crate::units::{BLOCK_BYTES, Runs, in_memory};
 
 /// No more of a file is read. It is far above [`crate::storage::Limits::log_bytes`].
 pub(super) const FILE_BYTES_MAX: u64 = 256 << 20;
@@ -93,6 +93,23 @@ pub fn read(
         true => Err(VolumeError::LogDamaged.into()),
         false => Ok(Some(found)),
     }
+}
+
+/// Returns the blocks of all records after `after`, settled or not, in the stamped log that has this `salt`. Returns `None`
+/// if there is no such log, or it ends sooner. It blocks.
+pub(crate) fn blocks_after(
+    directory: &dyn Directory,
+    name: &Path,
+    salt: u64,
+    after: Sequence,
+) -> io::Result<Option<Runs>> {
+    let Some(file) = directory.open(name)? else {
+        return Ok(None);
+    };
+    let (log, _) = read_whole(&file)?;
+    let found = Frames::find(&log, salt).map(|frames| frames.read(after, false));
+    let found = found.transpose()?.filter(|found| found.newest >= after);
+    Ok(found.map(|it| Vec::from_iter(it.records.iter().flat_map(|it| it.header.blocks()))))
 }
 
 /// Returns what the drive durably has of `file`, with zeroes for bad sectors, and the numbers of their blocks.

@@ -18,6 +18,7 @@ use tidewater_ownership::{CopyId, DiskId, Position};
 use self::saved_sums::SavedSums;
 use super::ReaderBudget;
 use super::pins::Undo;
+use crate::checksums::Listing;
 use crate::error::VolumeError;
 use crate::image::{Image, Room, WriteBatch};
 use crate::state::RecoveryPoint;
@@ -133,11 +134,18 @@ impl CopyOnWriteImage {
     }
 
     /// Applies `writes` to the image.
-    pub(super) fn apply_all(&mut self, writes: &[WriteOp]) -> io::Result<()> {
+    pub(super) fn apply_all(
+        &mut self,
+        writes: &[WriteOp],
+        records: Option<Listing>,
+    ) -> io::Result<()> {
         for reader in self.readers() {
             reader.prepare_for(writes);
         }
-        (self.image).write_blocking(WriteBatch::new(writes).preserved(), Room::Free)
+        (self.image).write_blocking(
+            WriteBatch::new(writes).listed_in(records).preserved(),
+            Room::Free,
+        )
     }
 
     /// Disconnects every reader, for this reason.

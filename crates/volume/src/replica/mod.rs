@@ -30,6 +30,7 @@ pub use change_log::StandbyChanges;
 pub(crate) use frozen_view::CopyOnWriteImage;
 pub use frozen_view::FrozenView;
 pub use group::{CommonPoint, StandbyGroup};
+pub(crate) use log::blocks_from;
 pub use pins::pin_files;
 pub(crate) use pins::remove_pins;
 pub use reader_budget::{READERS_BYTES_MAX, ReaderBudget};

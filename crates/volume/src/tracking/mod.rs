@@ -48,6 +48,6 @@ pub use batch::Staged;
 pub(crate) use batch::{PIECE_BYTES_MAX, Patience};
 pub use cut::take_cut;
 pub use peer_tracker::{CopyBatch, PeerTracker};
-pub(crate) use recovery::discard_logs;
+pub(crate) use recovery::{discard_logs, is_log_damaged};
 pub(crate) use samples::lacking_durable_writes;
 pub use tracker::{Tracker, TrackerTask};

@@ -147,7 +147,7 @@ fn replay_log(
     }
 }
 
-pub(super) fn is_log_damaged(error: &io::Error) -> bool {
+pub(crate) fn is_log_damaged(error: &io::Error) -> bool {
     matches!(
         error.get_ref().and_then(|it| it.downcast_ref()),
         Some(VolumeError::LogDamaged)

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::last_write;
-use crate::checksums::Checksums;
+use crate::checksums::{Checksums, Crash};
 use crate::image::Image;
 use crate::image::sync_counter::SyncCounter;
 use crate::notes::NotesFile;
@@ -112,7 +112,7 @@ impl Evidence {
             Samples::Present
         } else if has_checksums
             && self.may_go_on_damaged()
-            && Checksums::explain(shared, identity, file, &lacking)?
+            && Checksums::explain(shared, identity, file, &Crash::default(), &lacking)?
         {
             Samples::Damaged
         } else {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidewater_ownership::{Epoch, Validity};
 
 use super::last_write;
-use crate::checksums::{Checksums, remove_files};
+use crate::checksums::{Checksums, Crash, remove_files};
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::image::sync_counter::{ROLLED_BACK, SyncCounter};
@@ -70,7 +70,13 @@ pub(super) fn open(
         tracing::error!(image = %identity.image.display(), "the image was rolled back or overwritten");
         // The samples are about to go, and a disk that is recovered from this copy must not serve those blocks.
         if verdict.lacks_write && has_checksums && verdict.keeps_checksums {
-            Checksums::list_as_damaged(shared_directory, identity, &file, &lacking)?;
+            Checksums::list_as_damaged(
+                shared_directory,
+                identity,
+                &file,
+                &Crash::default(),
+                &lacking,
+            )?;
         }
     } else if !file.length().is_ok_and(|bytes| bytes >= stored.size_bytes) {
         return Err(missing().into());
@@ -120,8 +126,11 @@ pub(super) fn open(
             && state.caches.of_all == Cache::Held(witness.get(Word::PageCache))
             && state.get().cache != Cache::Lost
             && (witness.get(Word::HasLostBlocks) == 0 && !is_drive_doubted(&*file));
-        let cached = modified.filter(|_| has_cache);
-        let sums = Checksums::open(shared_directory, &identity.name, Arc::clone(&file), cached)?;
+        let crash = Crash {
+            cached: modified.filter(|_| has_cache),
+            staging: stored.staging,
+        };
+        let sums = Checksums::open(shared_directory, &identity.name, Arc::clone(&file), &crash)?;
         image = image.with_checksums(sums.into());
     }
     let image = Arc::new(image);

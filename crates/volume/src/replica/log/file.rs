@@ -260,6 +260,10 @@ impl LogFile {
 }
 
 impl Records for LogFile {
+    fn salt(&self) -> Option<u64> {
+        Some(self.salt)
+    }
+
     fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Vec<WriteOp>> {
         let mut reader = Reader::new(self, records.end, bytes_max);
         let mut writes = Vec::new();

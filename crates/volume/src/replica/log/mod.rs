@@ -10,6 +10,7 @@
 
 mod buffer;
 mod file;
+mod listed;
 mod segment;
 
 use std::io;
@@ -21,6 +22,7 @@ use tidewater_ownership::{Cut, PINS_MAX, Position, Sequence};
 
 use self::buffer::{LogBuffer, Remains};
 use self::file::{End, LogFile, RECORD_BYTES_MAX, RECORD_WRITES_MAX};
+pub(crate) use self::listed::blocks_from;
 use self::segment::Marks;
 pub(super) use self::segment::{Progress, Records, Segment};
 use super::pins::Pin;

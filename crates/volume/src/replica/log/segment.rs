@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::checksums::{Listing, ListingLog};
 use crate::error::Corruption;
 use crate::replica::pins::Pin;
 use crate::state::{JournalOffset, RecoveryPoint};
@@ -26,6 +27,11 @@ pub(in crate::replica) trait Records: Debug + Send + Sync {
     /// Reads about `bytes_max` from the start of `records`, which must consist of whole records,
     /// and returns their writes. The range is advanced past what was read.
     fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Vec<WriteOp>>;
+
+    /// Returns the salt of the file's frames, if it has the present format.
+    fn salt(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// The cuts that the stream has marked, and that are not pinned yet. All segments of a log share
@@ -56,6 +62,13 @@ impl<F: Records + ?Sized> Segment<F> {
             segment: self.number,
             bytes,
         }
+    }
+
+    /// Names the records from offset `from` on, for the image's checksums.
+    pub(in crate::replica) fn listing(&self, from: u64) -> Option<Listing> {
+        let (salt, segment) = (self.file.salt()?, self.number);
+        let log = ListingLog::Standby { salt, segment };
+        Some(Listing { log, from })
     }
 
     /// Takes the marked cuts up to this segment's last durable recovery point.

@@ -184,17 +184,20 @@ impl Replica {
         let bytes_max = self.directory.limits().fold_bytes;
         let writes = segment.read(&mut records, bytes_max, self.image.size_bytes())?;
         if !writes.is_empty() {
-            folder.apply_all(&writes)?;
+            folder.apply_all(&writes, segment.listing(start))?;
             crash::point("point-while-folding");
         }
         segment.note_folded(records.start);
+        if let Some((sums, rest)) = self.image.checksums().zip(segment.listing(records.start)) {
+            sums.note_applied(rest);
+        }
         Ok(())
     }
 
     /// Retires the older segment, which must have been folded. The caller's lock on the folder keeps
     /// the log from being replaced during the sync.
     fn sync_and_retire(&self) -> io::Result<()> {
-        self.image.sync()?;
+        self.image.sync_and_end_listing()?;
         match &mut self.inner.lock().area {
             StagingArea::Log(log) => self.retire(log),
             _ => Ok(()),

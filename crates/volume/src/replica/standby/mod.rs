@@ -32,6 +32,7 @@ use super::patience::Patience;
 use super::pins::{PinnedCuts, Pins};
 use super::spill::{SPILL_FILES, Spill};
 use super::tail::TAIL_FILE;
+use crate::checksums::Listing;
 use crate::crash;
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
@@ -123,11 +124,11 @@ struct Folder {
 
 impl Folder {
     /// Applies staged `writes` to the image, once the pins have saved what those overwrite, and the change
-    /// records list them.
-    fn apply_all(&mut self, writes: &[WriteOp]) -> io::Result<()> {
+    /// records list them. They are among `records`, if those are named.
+    fn apply_all(&mut self, writes: &[WriteOp], records: Option<Listing>) -> io::Result<()> {
         self.pins.save(writes)?;
         self.changes.prepare_for(writes)?;
-        self.image.apply_all(writes)
+        self.image.apply_all(writes, records)
     }
 }
 

@@ -126,7 +126,7 @@ impl Replica {
             }
         };
         if !staging.is_empty() && matches!(area, StagingArea::Empty) {
-            self.image.sync()?;
+            self.image.sync_and_end_listing()?;
             self.state.update(|state| {
                 state.point = point;
                 state.staging = Staging::Nothing;
@@ -180,7 +180,7 @@ impl Replica {
         // An attempt that was interrupted may have left files that take up the room.
         self.remove_files(SPILL_FILES)?;
         expect_room(&*self.directory, log.catch_up_distinct_bytes())?;
-        self.image.sync()?;
+        self.image.sync_and_end_listing()?;
         let size_bytes = self.image.size_bytes();
         let mut spill = Spill::create(&*self.directory, SPILL_FILES, size_bytes)?;
         let (segment, mut records) = log.unsealed();
@@ -282,7 +282,7 @@ impl Replica {
         if !log.rewind_to_checkpoint()? {
             return Ok((point, StagingArea::Empty));
         }
-        self.image.sync()?;
+        self.image.sync_and_end_listing()?;
         self.retire(&mut log)?;
         Ok((point, StagingArea::Log(log)))
     }

@@ -9,6 +9,7 @@ use tidewater_ownership::Sequence;
 use tokio::sync::MutexGuard;
 
 use super::Tracker;
+use crate::checksums::Listing;
 use crate::error::VolumeError;
 use crate::image::{Room, WriteBatch};
 use crate::replica::CopyOnWriteImage;
@@ -112,7 +113,10 @@ impl Tracker {
         };
         let writes: Vec<_> = writes.cloned().collect();
         Self::save_for_instants(&peer_trackers, &writes).await;
-        let batch = WriteBatch::new(&writes).paced(&self.write_depth, &mut on_landed);
+        let records_after = |from| self.listing_log().map(|log| Listing { log, from });
+        let batch = WriteBatch::new(&writes)
+            .listed_in(records_after(batches[0].sequence.0 - 1))
+            .paced(&self.write_depth, &mut on_landed);
         let mut written = self.image.write(batch, Room::Reserve).await;
         if written.as_ref().is_err_and(is_media_error) || self.is_moving_blocks.load(SeqCst) {
             let (this, writes) = (
@@ -123,6 +127,9 @@ impl Tracker {
         }
         if let Err(error) = written {
             return Err(self.give_up_if_lasting(writes, error).await);
+        }
+        if let Some((sums, rest)) = self.image.checksums().zip(records_after(last.0)) {
+            sums.note_applied(rest);
         }
 
         let mut cost_bytes = self.pipeline.lock().applied_cost_bytes();

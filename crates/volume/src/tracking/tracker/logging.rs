@@ -283,6 +283,7 @@ impl Tracker {
         })?;
         directory.sync()?;
         self.state.update(|state| state.commits = Some(salt))?;
+        *self.stamped_salt.lock() = (form == Form::Stamped).then_some(salt);
         self.note_logged(log.insert(new), batch, contents);
         Ok(())
     }
@@ -290,6 +291,7 @@ impl Tracker {
     fn close_settled_log(&self, log: &mut Option<Log>) -> io::Result<()> {
         let (settled, logged) = self.update(|pipeline| (pipeline.settled(), pipeline.logged()));
         assert_eq!(settled, logged, "recovery needs none of the records");
+        self.image.sync_and_end_listing()?;
         crash::point("commits-before-close");
         *log = None;
         self.state.update(|state| state.commits = None)

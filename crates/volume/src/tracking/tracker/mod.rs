@@ -31,6 +31,7 @@ use super::backpressure::Backpressure;
 use super::change_index::{ChangeIndex, file_name};
 use super::peer_tracker::PeerTracker;
 use super::write_buffer::WriteBuffer;
+use crate::checksums::ListingLog;
 use crate::error::VolumeError;
 use crate::image::{Image, WriteDepth};
 use crate::log::Log;
@@ -72,6 +73,8 @@ pub struct Tracker {
     buffer: WriteBuffer,
     /// It is `None` while the state file names no log.
     log: Arc<tokio::sync::Mutex<Option<Log>>>,
+    /// The salt of that log, if it has stamps. Without those, a lost record can go unnoticed.
+    stamped_salt: Mutex<Option<u64>>,
     index: Arc<tokio::sync::Mutex<Index>>,
     /// Held while batches are written to the image, so that overlapping writes are never in flight
     /// together. It has the frozen views for which each batch must save what it overwrites.
@@ -230,7 +233,15 @@ impl Tracker {
     }
 
     pub(crate) fn remove_files(&self) {
+        if let Err(error) = self.image.sync_and_end_listing() {
+            tracing::warn!(%error, "a power cut could cost the image its checksums");
+        }
         remove_files(&*self.directory);
+    }
+
+    /// Names the log for the image's checksums, if they can rely on its records.
+    fn listing_log(&self) -> Option<ListingLog> {
+        (*self.stamped_salt.lock()).map(|salt| ListingLog::Owner { salt })
     }
 
     fn check_running(&self) -> io::Result<()> {

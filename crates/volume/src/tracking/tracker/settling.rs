@@ -1,9 +1,12 @@
-//! Settles the log's records: syncs the image, and lists their blocks in the change index.
+//! Settles the log's records: syncs the image, logs their checksums, and lists their blocks in the change index.
 
 use std::io;
 use std::sync::Arc;
 
+use tidewater_ownership::Sequence;
+
 use super::{Index, Tracker};
+use crate::image::Image;
 use crate::storage::{block_on, unblock};
 use crate::tracking::change_index::Entry;
 
@@ -28,13 +31,17 @@ impl Tracker {
 
     /// See [`Tracker::sync_image`].
     pub(super) async fn sync(&self) -> io::Result<()> {
+        self.sync_with(Image::sync).await
+    }
+
+    async fn sync_with(&self, sync: fn(&Image) -> io::Result<()>) -> io::Result<()> {
         let (applied, synced) = self.update(|pipeline| (pipeline.applied(), pipeline.synced()));
         // The first sync also stands for the untracked writes, of which some may still be in flight.
         if synced.is_none() {
             self.image.drained().await?;
         }
         let image = Arc::clone(&self.image);
-        unblock(move || image.sync()).await?;
+        unblock(move || sync(&image)).await?;
         self.update(|pipeline| pipeline.note_synced(applied));
         Ok(())
     }
@@ -42,7 +49,7 @@ impl Tracker {
     /// See [`Tracker::record_sync`].
     pub(super) async fn settle(self: &Arc<Self>) -> io::Result<()> {
         self.apply_logged().await?;
-        self.sync().await?;
+        self.sync_with(Image::sync_and_shorten_listing).await?;
         let index = self.lock_index().await;
         self.with_index(index, |this, index| this.record(index, || None))
             .await
@@ -77,7 +84,11 @@ impl Tracker {
             .chain(entries());
         index.file.record(&Vec::from_iter(entries))?;
         index.synced = synced;
-        self.update(|pipeline| synced.map(|synced| pipeline.note_settled(synced)));
+        // The checksums need the records that they have yet to log.
+        let listing = self.image.checksums().and_then(|sums| sums.listing());
+        let listing = listing.filter(|it| Some(it.log) == self.listing_log());
+        let settled = synced.map(|it| listing.map_or(it, |listing| it.min(Sequence(listing.from))));
+        self.update(|pipeline| settled.map(|settled| pipeline.note_settled(settled)));
         Ok(())
     }
 }

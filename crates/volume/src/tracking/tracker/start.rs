@@ -13,7 +13,7 @@ use super::pipeline::Pipeline;
 use super::{Index, Tracker, remove_files};
 use crate::image::{Image, WriteDepth};
 use crate::legacy::old_logs;
-use crate::log::{Log, Start};
+use crate::log::{Form, Log, Start};
 use crate::provenance::FileHistory;
 use crate::replica::CopyOnWriteImage;
 use crate::state::{Cache, LOG_FILE, STATE_FILE, StateFile};
@@ -179,6 +179,7 @@ impl Tracker {
             admission: Admission::default(),
             write_depth: WriteDepth::default(),
             buffer,
+            stamped_salt: (log.form() == Form::Stamped).then_some(salt).into(),
             log: Arc::new(Some(log).into()),
             index: Arc::new(Index { file, synced }.into()),
             applying: CopyOnWriteImage::new(image).into(),
