@@ -4,10 +4,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::poll_immediate;
+use tidewater_device::Request;
 use tidewater_mirror::{Inbound, Item, Message, OtherCopies, Outbound, SendAllowance};
-use tidewater_ownership::{CopyId, Epoch};
+use tidewater_ownership::{CopyId, Epoch, Requester};
 use tidewater_simulation::{Disk, new_identity};
-use tidewater_volume::{BlockRange, ByteRange, Runs, Volume, WriteOp, pieces};
+use tidewater_volume::{BlockRange, ByteRange, Runs, Volume, WriteOp, block_on, pieces};
 
 const MIB: u64 = 1 << 20;
 const FRAME_BYTES: u64 = 64 << 10;
@@ -219,4 +221,111 @@ fn a_background_move_never_slows_a_guest_that_outruns_it_and_mirrors_again_after
     job.allowance.is_background = false;
     job.exchange();
     assert!(job.applies_backpressure());
+}
+
+impl Move {
+    /// Lets a held move take in the time and its peer's answers. Returns whether it is ready.
+    fn hold(&mut self) -> bool {
+        self.outbound
+            .mirror_strictly(true, self.now, &self.allowance);
+        self.outbound.answer_writes();
+        self.outbound.is_ready()
+    }
+
+    /// Makes a move that has caught up, and that may slow its guest.
+    fn granted() -> Self {
+        let job = Self::converging();
+        job.source.backpressure().grant(Some(CopyId(2)));
+        job.source.gate().open();
+        job
+    }
+
+    /// Begins a guest's write, and returns a function that tells whether it has been acknowledged.
+    fn begin_write(&self) -> impl FnMut() -> bool + use<> {
+        let source = Arc::clone(&self.source);
+        let request = Request::Write {
+            offset: 0,
+            data: vec![2; 4096].into(),
+            fua: false,
+        };
+        let write = async move {
+            source
+                .execute(Requester::Plain, request, std::future::pending())
+                .await
+        };
+        let mut write = Box::pin(write);
+        let mut is_answered = move || {
+            block_on(poll_immediate(&mut write))
+                .map(Result::unwrap)
+                .is_some()
+        };
+        assert!(!is_answered(), "only the source has the write");
+        self.source.apply_staged().unwrap();
+        is_answered
+    }
+}
+
+#[test]
+fn a_write_during_a_ready_move_is_acknowledged_once_the_destination_has_it() {
+    let mut job = Move::granted();
+    assert!(job.hold());
+    let mut is_answered = job.begin_write();
+    assert!(job.hold() && !is_answered());
+    job.exchange_after(Duration::from_millis(1));
+    assert!(job.hold() && is_answered());
+}
+
+#[test]
+fn a_move_is_ready_only_once_the_writes_that_did_not_wait_have_arrived() {
+    for (lead_bytes, stops_guest) in [(4096, true), (MIB, false)] {
+        let mut job = Move::granted();
+        write(&job.source, 0..lead_bytes);
+        assert!(!job.hold());
+        assert_eq!(job.source.backpressure().is_awaiting(), stops_guest);
+        job.exchange();
+        assert!(job.hold());
+    }
+}
+
+#[test]
+fn a_silent_destination_ends_the_readiness_before_its_guest_is_let_go() {
+    let mut job = Move::granted();
+    assert!(job.hold());
+    let mut is_answered = job.begin_write();
+    job.outbound
+        .plan_frames(job.now, 0, &job.allowance)
+        .unwrap();
+    let frames = std::iter::from_fn(|| job.outbound.next_item()).count();
+    (0..frames).for_each(|_| job.outbound.sending(job.now));
+    let start = job.now;
+    for (millis, expected) in [
+        (499, (true, false)),
+        (500, (false, false)),
+        (600, (false, true)),
+    ] {
+        job.now = start + Duration::from_millis(millis);
+        assert_eq!((job.hold(), is_answered()), expected, "after {millis} ms");
+    }
+
+    (0..frames).for_each(|_| job.outbound.applied(&Runs::new(), job.now).unwrap());
+    job.exchange();
+    assert!(!job.hold());
+    job.now += Duration::from_secs(2);
+    assert!(job.hold());
+}
+
+#[test]
+fn no_write_waits_for_a_stream_that_has_ended_or_lost_its_grant() {
+    for has_ended in [false, true] {
+        let mut job = Move::granted();
+        assert!(job.hold());
+        let mut is_answered = job.begin_write();
+        if has_ended {
+            drop(job.outbound);
+        } else {
+            job.source.backpressure().grant(None);
+            assert!(!job.hold());
+        }
+        assert!(is_answered());
+    }
 }

@@ -206,7 +206,7 @@ impl LocalCopy {
             }
             None if outgoing_move.switching_since.is_some() => Phase::Switching,
             None if self.volume.gate().is_refusing() => return None,
-            None if status.is_caught_up && is_held => Phase::Ready,
+            None if status.is_ready && is_held => Phase::Ready,
             None if status.is_mirroring => Phase::Mirroring,
             None => Phase::Copying,
         };

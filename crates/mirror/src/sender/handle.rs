@@ -49,6 +49,8 @@ pub struct MirrorConfig {
     pub is_background: bool,
     /// Whether a handoff is wanted.
     pub must_converge: bool,
+    /// Whether that handoff waits for an order, so that the move should become [ready](Status::is_ready).
+    pub is_held: bool,
     /// The rate above which a new stream opens lanes, if the operator has set one.
     pub lanes_above_bytes_per_second: Option<u64>,
     /// What the stream may compress with, unless the operator has turned compression off.
@@ -64,6 +66,8 @@ pub struct Status {
     pub is_mirroring: bool,
     /// Whether the peer lacks nothing but the guest's latest writes, which are on their way.
     pub is_caught_up: bool,
+    /// Whether the peer also has every write that has been acknowledged. A background stream need only be caught up.
+    pub is_ready: bool,
     /// Whether guests should stop waiting for this stream. It is disconnected or stuck, or its peer
     /// is silent, limps, or has left a guest's request unconfirmed for too long.
     pub is_lost: bool,

@@ -1,4 +1,5 @@
-//! Delays a guest's writes while a move's mirror or a sync standby is too far behind them.
+//! Delays a guest's writes while a move's mirror or a sync standby is too far behind them, and their replies until
+//! the destination of a ready move has them.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,7 +22,10 @@ const LARGE_WRITE_BYTES: u64 = 64 << 10;
 pub struct Backpressure {
     written: AtomicU64,
     limit: AtomicU64,
-    /// The limit changes only under this lock.
+    /// The writes up to here may be acknowledged.
+    arrived: AtomicU64,
+    has_arrived: Notify,
+    /// `limit` and `arrived` change only under this lock.
     grants: parking_lot::Mutex<Grants>,
     /// When the write that has waited longest arrived, while it waits for the limit.
     waiting_since: parking_lot::Mutex<Option<Instant>>,
@@ -53,6 +57,8 @@ impl Default for Backpressure {
         Self {
             written: 0.into(),
             limit: u64::MAX.into(),
+            arrived: u64::MAX.into(),
+            has_arrived: Notify::new(),
             grants: Grants::default().into(),
             waiting_since: None.into(),
             raised: Notify::new(),
@@ -70,7 +76,11 @@ impl Backpressure {
 
     /// Lets the stream to `replica`, and to no other destination of a move, set a limit from now on.
     pub fn grant(&self, replica: Option<CopyId>) {
-        self.change(|grants| grants.destination = replica);
+        self.change(|grants| {
+            if std::mem::replace(&mut grants.destination, replica) != replica {
+                self.raise_arrived(u64::MAX);
+            }
+        });
     }
 
     /// Lets the streams to `standbys`, and to no other sync standby, set a limit from now on.
@@ -94,6 +104,37 @@ impl Backpressure {
         self.change(|grants| {
             grants.limits.insert(replica, limit.unwrap_or(u64::MAX));
         });
+    }
+
+    /// Lets only the writes up to `arrived` be acknowledged, or all if that is `None`. This does nothing unless the disk
+    /// is moving to `replica`.
+    pub fn set_arrived(&self, replica: CopyId, arrived: Option<u64>) {
+        let grants = self.grants.lock();
+        if grants.destination == Some(replica) {
+            self.raise_arrived(arrived.unwrap_or(u64::MAX));
+        }
+    }
+
+    fn raise_arrived(&self, arrived: u64) {
+        if self.arrived.swap(arrived, Ordering::SeqCst) < arrived {
+            self.has_arrived.notify_waiters();
+        }
+    }
+
+    /// Whether writes wait for a move's destination before they are acknowledged.
+    pub fn is_awaiting(&self) -> bool {
+        self.arrived.load(Ordering::SeqCst) < u64::MAX
+    }
+
+    /// Waits until the writes up to `written` may be acknowledged.
+    pub(crate) async fn await_arrival(&self, written: u64) {
+        loop {
+            let has_arrived = self.has_arrived.notified();
+            if self.arrived.load(Ordering::SeqCst) >= written {
+                return;
+            }
+            has_arrived.await;
+        }
     }
 
     /// Returns for how long the write that has waited longest has done so.

@@ -49,7 +49,8 @@ impl Volume {
     /// 2. A write goes into the write buffer if writes are tracked, and otherwise into the image. A
     ///    read sees the image with the staged writes laid over it.
     /// 3. A flush, or a write with FUA, waits until all earlier writes are durable.
-    /// 4. If there is a sync standby, the reply waits for its acknowledgement.
+    /// 4. If there is a sync standby, the reply waits for its acknowledgement. A write's also waits for the
+    ///    destination of a move that is ready.
     ///
     /// The request waits at the gate while ownership is undecided, but gives up when `hung_up`
     /// ends. A write that nobody waits for must not land much later, over newer data.
@@ -76,6 +77,7 @@ impl Volume {
             admitted = self.waits.during(|| self.why_held(&request), self.admit(requester, &request)) => admitted?,
             () = hung_up => return Err(Error::MustDisconnect("the guest has gone".into())),
         };
+        let mut permit = Some(permit);
         let durably = matches!(
             request,
             Request::Flush | Request::Write { fua: true, .. } | Request::Zero { fua: true, .. }
@@ -121,7 +123,7 @@ impl Volume {
             // A flush changes no data, so a handoff need not wait for it. The new owner syncs its
             // own image. Every other request stays inside the gate until the sync standby has
             // confirmed it, so a slow standby delays a drain.
-            Request::Flush => drop(permit),
+            Request::Flush => permit = None,
         }
         drop(queue_guard);
         // After a failed sync the image may return old data. Every later flush fails here, but
@@ -151,6 +153,13 @@ impl Volume {
         needed.written = self.backpressure.written();
         let confirmed = self.sync_acks().wait(needed, ticket, Asker::Guest);
         self.waits.during(|| Cause::Standby, confirmed).await?;
+        // A handoff need not wait for this, because its cutover follows the write on the stream.
+        drop(permit);
+        if is_write && self.backpressure.is_awaiting() {
+            self.request_apply();
+            let arrival = self.backpressure.await_arrival(needed.written);
+            self.waits.during(|| Cause::Move, arrival).await;
+        }
         Ok(reply)
     }
 

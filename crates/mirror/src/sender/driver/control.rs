@@ -32,15 +32,6 @@ const OWN_PAUSE: Duration = Duration::from_millis(100);
 const SLOW_READ: Duration = Duration::from_millis(100);
 /// A copy that is reading a slow drive keeps later ones off it for this long, which covers this loop's longest sleep.
 const SLOW_CLAIM_TIME: Duration = Duration::from_millis(120);
-/// The final throttle has done its work once the writes that the peer lacks would take this long to
-/// send. That time becomes part of the guest's pause. The value is a judgement.
-const SMALL_LAG_TIME: Duration = Duration::from_millis(2);
-
-/// A lag of this size always counts as small, however slow the link is.
-const SMALL_LAG_BYTES_MIN: u64 = 64 << 10;
-/// A larger lag is never small, however fast the link is. If it is made of scattered blocks, a fast
-/// drive needs about [`SMALL_LAG_TIME`] for this much.
-const SMALL_LAG_BYTES_MAX: u64 = 1 << 20;
 /// While a guest's thread is busy on the line, this loop looks at the stream only this often.
 const ATTENDED_PAUSE: Duration = Duration::from_millis(5);
 /// It takes the line back once a reply is this late, in case that thread is stuck. Both values are judgements.
@@ -281,22 +272,26 @@ impl<'a> ControlLoop<'a> {
         }
         self.final_throttle
             .take_if(|final_throttle| final_throttle.is_lag_small.is_closed());
+        let is_held = self.stream.mirror.mirror_config.borrow().is_held;
+        outbound.mirror_strictly(is_held, now, &allowance);
         self.apply_backpressure(outbound, &allowance);
         budget.set_queued(outbound.has_blocks_to_copy());
-        self.publish(outbound, now);
+        self.publish(outbound, &allowance, now);
+        outbound.answer_writes();
         self.note_view_failure(outbound);
         if outbound.taken_frames() > taken_frames {
             self.own_frames = outbound.taken_frames();
         }
         self.offer_line(outbound, allowance, now);
 
-        Ok(if self.has_sent_cutover {
+        let wake_at = if self.has_sent_cutover {
             now + SLEEP_MAX
         } else if outbound.wants_to_copy() {
             now + budget.copy_delay(now).min(SLEEP_MAX)
         } else {
             outbound.deadline(now).max(now)
-        })
+        };
+        Ok((outbound.strictness_deadline(now)).map_or(wake_at, |at| at.min(wake_at)))
     }
 
     /// Opens the line to guests' threads for as long as the stream has no other work.
@@ -433,10 +428,7 @@ impl<'a> ControlLoop<'a> {
         let mirror = self.stream.mirror;
         let mut limit = outbound.backpressure_limit(Instant::now(), allowance);
         if let Some(final_throttle) = &self.final_throttle {
-            let small_lag_bytes = outbound
-                .bytes_in(SMALL_LAG_TIME, allowance)
-                .clamp(SMALL_LAG_BYTES_MIN, SMALL_LAG_BYTES_MAX);
-            let is_lag_small = outbound.lag_bytes() <= small_lag_bytes;
+            let is_lag_small = outbound.is_lag_small(allowance);
             final_throttle
                 .is_lag_small
                 .send_if_modified(|was_small| is_lag_small && !std::mem::replace(was_small, true));
@@ -456,7 +448,7 @@ impl<'a> ControlLoop<'a> {
     }
 
     /// Updates the mirror's statistics and status.
-    fn publish(&self, outbound: &mut Outbound, now: Instant) {
+    fn publish(&self, outbound: &mut Outbound, allowance: &SendAllowance, now: Instant) {
         let mirror = self.stream.mirror;
         let resume_state = outbound.resume_state();
         let is_mirroring = outbound.is_mirroring_whole_disk();
@@ -524,10 +516,12 @@ impl<'a> ControlLoop<'a> {
             || is_limping
             || reading_since.is_some_and(|since| now >= since + LOST_AFTER)
             || outbound.is_sync_wait_overdue();
+        let is_caught_up = outbound.is_caught_up();
         let status = Status {
             is_connected: true,
             is_mirroring,
-            is_caught_up: outbound.is_caught_up(),
+            is_caught_up,
+            is_ready: is_caught_up && !is_lost && (outbound.is_ready() || allowance.is_background),
             is_lost,
         };
         mirror
@@ -550,5 +544,6 @@ impl Drop for ControlLoop<'_> {
         (stats.is_destination_slow, stats.cannot_converge) = (false, false);
         drop(stats);
         mirror.report_lost();
+        mirror.volume.backpressure().set_arrived(mirror.peer, None);
     }
 }

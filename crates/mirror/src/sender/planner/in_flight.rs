@@ -177,6 +177,14 @@ impl InFlight {
         })
     }
 
+    /// Returns how long ago the oldest unacknowledged frame was sent.
+    pub(crate) fn oldest_wait(&self, now: Instant) -> Duration {
+        let sent_at = self.entries.front().and_then(|entry| entry.sent_at);
+        sent_at.map_or(Duration::ZERO, |at| {
+            now.saturating_duration_since(at.max(self.excused_at))
+        })
+    }
+
     pub(crate) fn excuse_silence(&mut self, now: Instant) {
         self.excused_at = now;
     }

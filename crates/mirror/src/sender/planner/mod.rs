@@ -1,7 +1,7 @@
 //! Decides what goes on one stream, and what the peer's replies mean.
 //!
 //! [`Outbound`] is the central type. Its methods are spread by subject over [`round`], [`handoff`],
-//! [`early`], [`idle`], [`memory_share`], [`outrun`], [`timing`] and [`verify`]. The other modules are small state machines that it owns, and that do no
+//! [`early`], [`idle`], [`memory_share`], [`outrun`], [`strict`], [`timing`] and [`verify`]. The other modules are small state machines that it owns, and that do no
 //! I/O.
 //!
 //! Amounts of the guest's writes are measured in *cost bytes*, on the scale of
@@ -25,6 +25,7 @@ mod round;
 mod scrub_rest;
 mod slow_peer;
 mod sparing;
+mod strict;
 mod sync_wait;
 mod timing;
 mod verify;
@@ -51,6 +52,7 @@ use self::outrun::Pace;
 use self::pre_sync::PreSync;
 use self::slow_peer::SlowPeer;
 use self::sparing::Sparing;
+use self::strict::Strictness;
 use self::sync_wait::SyncWait;
 pub use self::verify::Settlement;
 use crate::pacing::bytes_in;
@@ -150,6 +152,7 @@ pub struct Outbound {
     in_flight: InFlight,
     convergence: Convergence,
     slow_peer: SlowPeer,
+    strictness: Strictness,
     /// `None` for a move's destination, which keeps no recovery points.
     standby: Option<StandbyState>,
     first_pass: FirstPass,
@@ -305,6 +308,7 @@ impl Outbound {
             in_flight: InFlight::new(now),
             convergence: Convergence::default(),
             slow_peer: SlowPeer::default(),
+            strictness: Strictness::Loose,
             standby: is_standby.then(StandbyState::default),
             checkpoints: Checkpoints::after(number, now),
             planned_cost_bytes: cost_bytes,
@@ -542,7 +546,9 @@ impl Outbound {
         let holds = may_slow && self.peer_tracker.backlog().is_mirroring();
         holds.then(|| {
             let by_window = self.arrived_cost_bytes + self.window(allowance);
-            (pre_sync.unwrap_or(u64::MAX)).min(by_window.max(self.slow_peer.least_limit()))
+            let tighter = [pre_sync, self.strictness.backpressure_limit(self.arrived())];
+            (tighter.into_iter().flatten())
+                .fold(by_window.max(self.slow_peer.least_limit()), u64::min)
         })
     }
 
@@ -647,5 +653,7 @@ fn expect_within(runs: &Runs, backlog: &Backlog) -> Result<(), ProtocolError> {
 impl Drop for Outbound {
     fn drop(&mut self) {
         self.peer_tracker.backlog().rewind();
+        self.strictness = Strictness::Loose;
+        self.answer_writes();
     }
 }

@@ -182,10 +182,10 @@ impl Outbound {
             (backlog.applied_cost_bytes()).saturating_sub(self.planned_cost_bytes);
         let is_window_closing = sync_window.is_some_and(|window| unplanned_bytes >= window / 4);
         // Each point costs the standby a sync, so the next one gathers writes until the last has been acknowledged.
-        let holds_up_cutover =
-            self.run_up.expects_cutover && unplanned_bytes > 0 && self.in_flight.is_empty();
+        let is_hurried = self.run_up.expects_cutover || self.strictness.are_writes_waiting();
+        let holds_up_guest = is_hurried && unplanned_bytes > 0 && self.in_flight.is_empty();
         is_awaited
-            || holds_up_cutover
+            || holds_up_guest
             || can_end_catch_up
             || is_point_full
             || is_window_closing
