@@ -11,7 +11,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 1. **[handoff](handoff.md).** A disk changes hands by one compare-and-swap on one record. No lease and no clock is involved.
 2. **[one-log](one-log.md).** A write reaches the image only once a log durably lists its blocks, which is how [tracking](tracking.md) lets a move resume after a power cut. A flush is one write to that log.
-3. **[convergence](convergence.md).** A move mirrors writes from memory while that is cheap, and otherwise makes passes. A guest waits only when it is a whole window ahead, and not for each write.
+3. **[convergence](convergence.md).** A move mirrors writes from memory while that is cheap, and otherwise makes passes. A guest waits only when it is a whole window ahead, until a held move is [ready](strict-mirroring.md).
 4. **[standby](standby.md).** A standby stages each recovery point and applies it atomically, so it is consistent even while it catches up.
 5. **[rollback](rollback.md).** Whatever has rebooted is in doubt until a roll call has settled it. Nothing looks for evidence of a rollback, because evidence can come too late.
 6. **[handover](handover.md).** A disk has [one writing guest](fencing.md) at a time, and passes to the next only by an explicit handover. A service on each host gives that as it [migrates the machines](machines.md).
@@ -34,6 +34,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [plain-writers](plain-writers.md) | one address at a time writes through a plain export |
 | [old-orders-and-overlays](old-orders-and-overlays.md) | what may end or start a VM under libvirt |
 | [failed-flushes](failed-flushes.md) | treating a failed flush as a power cut |
+| [strict-mirroring](strict-mirroring.md) | a write during a ready move waits for the destination, and what that costs |
 | [new-blocks](new-blocks.md) | undoing the writes to new blocks after a failed flush |
 | [witness](witness.md) | telling a harmless change of a copy's files from a rollback |
 | [stopped-clusters](stopped-clusters.md) | protocol 12: old registries are taken over, imported files are copied before use, and old releases are stored samples |
