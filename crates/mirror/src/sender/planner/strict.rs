@@ -64,7 +64,9 @@ impl Strictness {
 impl Outbound {
     /// Returns whether the destination has every acknowledged write, and no further one is acknowledged before it has that.
     pub fn is_ready(&self) -> bool {
-        matches!(self.strictness, Strictness::Strict { unawaited } if self.arrived() >= unawaited)
+        // A sync standby has every acknowledged write anyway.
+        self.is_awaited()
+            || matches!(self.strictness, Strictness::Strict { unawaited } if self.arrived() >= unawaited)
     }
 
     /// Returns whether the writes that the peer lacks would arrive within a moment.
@@ -82,6 +84,7 @@ impl Outbound {
         let is_possible = || {
             !is_late
                 && !allowance.is_background
+                && !self.is_awaited()
                 && self.is_caught_up()
                 && self.tracker.fault().is_none()
         };
