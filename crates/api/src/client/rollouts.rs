@@ -6,8 +6,8 @@ use tidewater_ownership::HostName;
 use super::{Client, ClientResult, segment};
 use crate::failover::RetryPolicy;
 use crate::operator::{
-    CheckedHost, FinishHost, OwnTurn, Rollout, RolloutCursor, RolloutQuery, SetRollout,
-    StartRollout, TakeHost,
+    CheckedHost, FailedMigration, FinishHost, Move, OwnTurn, Rollout, RolloutCursor, RolloutQuery,
+    SetRollout, StartRollout, TakeHost,
 };
 
 /// A call that is made for each host must not answer with all of them.
@@ -92,6 +92,21 @@ impl Client {
     ) -> ClientResult<Rollout> {
         let path = path(id, &format!("/hosts/{host}/checked"))?;
         self.send(Method::POST, &(path + BRIEF), request).await
+    }
+
+    /// The moves of the VMs that wait for the operator's command to migrate them.
+    pub async fn due_migrations(&self, id: &str) -> ClientResult<Vec<Move>> {
+        (self.send_without_body(Method::GET, &path(id, "/migrations")?)).await
+    }
+
+    /// Says that this command has failed.
+    pub async fn report_failed_migration(
+        &self,
+        id: &str,
+        request: &FailedMigration,
+    ) -> ClientResult<()> {
+        self.send(Method::POST, &path(id, "/migrations/failed")?, request)
+            .await
     }
 
     /// Leaves a host out of a rollout.

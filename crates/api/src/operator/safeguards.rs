@@ -24,6 +24,9 @@ pub struct Safeguards {
     /// Says that a host must pass the operator's check to be done, and again to end its soak.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub check: bool,
+    /// Holds each VM's moves until the operator's command has migrated that VM, and has completed them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub migrate: bool,
 }
 
 impl Safeguards {
@@ -120,6 +123,16 @@ pub struct CheckedHost {
     /// Why the check has failed, if it has.
     #[serde(default)]
     pub failure: Option<String>,
+}
+
+/// Says that the operator's command could not migrate a VM.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FailedMigration {
+    /// The VM, or the disk that belongs to none.
+    pub vm: String,
+    /// What went wrong.
+    pub failure: String,
 }
 
 /// Changes the limits of a rollout that has not ended. Hosts that are out or down beyond a new limit carry on.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{
-    CheckedHost, FinishHost, OwnTurn, Rollout, RolloutCursor, RolloutQuery, RolloutState,
-    SetRollout, StartRollout, TakeHost,
+    CheckedHost, FailedMigration, FinishHost, Move, OwnTurn, Rollout, RolloutCursor, RolloutQuery,
+    RolloutState, SetRollout, StartRollout, TakeHost,
 };
 use tidewater_cluster::store::rollouts::{Stage, Stored};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
@@ -37,6 +37,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(take_host))
         .routes(routes!(finish_host))
         .routes(routes!(report_check))
+        .routes(routes!(due_migrations))
+        .routes(routes!(report_failed_migration))
         .routes(routes!(skip_host))
         .routes(routes!(retry_host))
         .routes(routes!(await_own_turn))
@@ -287,6 +289,35 @@ async fn report_check(
     });
     command.await?;
     show(&controller, &id, query.brief).map(Json)
+}
+
+/// With `safeguards.migrate`, the moves of the VMs whose disks are all ready. Migrate each VM, and then complete its moves.
+#[utoipa::path(get, path = "/v1/rollouts/{id}/migrations", tag = "rollouts", params(("id" = String, Path)),
+    responses((status = OK, body = [Move])))]
+async fn due_migrations(State(controller): Shared, Path(id): Path<String>) -> Reply<Vec<Move>> {
+    let moves = controller.read_current(|cluster| {
+        Ok(rollout::due_migrations(
+            cluster,
+            cluster.catalog.rollouts.get(&id)?,
+        ))
+    });
+    moves.await.map(Json)
+}
+
+/// Says that a VM could not be migrated, which counts towards `max_failures`. Abort its moves afterwards.
+#[utoipa::path(post, path = "/v1/rollouts/{id}/migrations/failed", tag = "rollouts", params(("id" = String, Path)),
+    request_body = FailedMigration, responses((status = OK)))]
+async fn report_failed_migration(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    Json(request): Json<FailedMigration>,
+) -> Reply<()> {
+    change(&controller, &caller, &id, |_, draft| {
+        draft.fail_migration(&request)
+    })
+    .await
+    .map(Json)
 }
 
 /// Leaves a host out of the rollout. One that has gone down is cordoned.

@@ -121,8 +121,13 @@ pub(super) fn local_obstacles<'a>(
         .chain(left_behind(cluster, host))
 }
 
-/// Names something that runs on `host` and that no order would take away, if there is such a thing.
-pub(crate) fn immovable_guest(cluster: &Cluster, host: &HostName) -> Option<String> {
+/// Names something that runs on `host` and that no order would take away, if there is such a thing. An order that
+/// `has_command` has the operator migrate the guests of the disks that it moves.
+pub(crate) fn immovable_guest(
+    cluster: &Cluster,
+    host: &HostName,
+    has_command: bool,
+) -> Option<String> {
     let is_machine = |vm: &str| cluster.catalog.machines.get(vm).is_some();
     // A disk that was plugged in for one boot has no label until its machine migrates.
     let is_plugged_in = |disk: &str| {
@@ -138,10 +143,16 @@ pub(crate) fn immovable_guest(cluster: &Cluster, host: &HostName) -> Option<Stri
             .and_then(|it| it.vm.as_deref())
             .is_some_and(is_machine)
             || is_plugged_in(disk)
+            || (has_command && record.is_some_and(|it| it.owner.host == *host))
     };
     guest_obstacles(cluster, host).find_map(|(obstacle, name)| match (obstacle, name?) {
         (Obstacle::Guest | Obstacle::AbsentGuest, disk) if !has_machine(disk) => Some(format!(
-            "the guest of {disk}, which is neither libvirt's nor Nova's"
+            "the guest of {disk}, which is neither libvirt's nor Nova's, {}",
+            if has_command {
+                "and is not on its disk's host"
+            } else {
+                "without --migrate"
+            }
         )),
         (Obstacle::Domain | Obstacle::Server, vm) if !is_machine(vm) => {
             Some(format!("{vm}, which has none of Tidewater's disks"))

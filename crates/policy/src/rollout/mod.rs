@@ -5,6 +5,7 @@
 //! - `facts` reads from the reports what that machine needs to know of a host, and `update` makes a transaction of
 //!   its result.
 //! - `input` is what the scheduler is told, and its choices of destinations are stored as `puts`.
+//! - `migrations` finds the VMs that the operator's own command is to migrate.
 //! - `standbys` excuses the standbys that stay on a host through its reboot.
 //! - `stops` keeps a rollout that has stopped from running again because the registry has gone back.
 //! - `strays` returns the disks that the scheduler has no home for.
@@ -16,6 +17,7 @@ mod alerts;
 mod facts;
 pub mod input;
 mod machine;
+mod migrations;
 mod outlook;
 pub mod puts;
 mod standbys;
@@ -28,6 +30,7 @@ mod view;
 pub(crate) use self::alerts::{announce, check_rollouts, is_hindered};
 pub use self::facts::{are_witnesses_heard, draft, facts};
 pub use self::machine::{Draft, TURNS_PER_STEP_MAX};
+pub use self::migrations::due_migrations;
 pub use self::outlook::outlook;
 pub use self::standbys::{excuses, expect_sound_owners};
 pub use self::start::{ROSTER_BYTES_MAX, propose, set_limits, store};

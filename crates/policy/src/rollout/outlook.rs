@@ -75,7 +75,8 @@ fn held_move(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<Stri
     cluster.catalog.on_host(host).find_map(|record| {
         let job = record.foreground_move()?;
         let maker = (job.evacuation.as_ref()).and_then(|id| cluster.catalog.intents.get(id));
-        let is_held = job.held && !job.may_fail_over && maker.is_none_or(|it| it.hold);
+        let is_held =
+            job.held && !job.may_fail_over && maker.is_none_or(|it| it.hold && it.is_operators());
         (is_held && [&record.owner.host, &job.to.host].contains(&host)).then(|| {
             format!(
                 "the move of {} is held. Run `tidewater move complete {}`, or abort it",
@@ -102,7 +103,7 @@ fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String
             .or_else(|| {
                 Some(format!(
                     "a rollout cannot move {}. Move or stop that yourself",
-                    power_off::immovable_guest(cluster, host)?
+                    power_off::immovable_guest(cluster, host, rollout.entry.safeguards.migrate)?
                 ))
             }),
         Stage::Draining | Stage::Clearing if rollout.entry.state == RolloutState::Running => {
@@ -121,8 +122,14 @@ fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String
                 && has(Obstacle::Guest)
                 && !has(Obstacle::Domain)
             {
-                let advice =
-                    "a rollout migrates only libvirt's VMs, so move or disconnect those guests";
+                let advice = match rollout.entry.safeguards.migrate {
+                    true => {
+                        "--migrate moves a guest only with its disks, so move or disconnect those guests"
+                    }
+                    false => {
+                        "a rollout migrates only libvirt's VMs, so move or disconnect those guests"
+                    }
+                };
                 reasons.push(advice.to_owned());
             }
             Some(reasons.join("; "))

@@ -110,6 +110,15 @@ fn uncount_handoff(update: RegistryUpdate, rollout: Stored, intent: &Intent) -> 
     )
 }
 
+/// The rollout's intent for `put`.
+pub(super) fn new_intent(cluster: &Cluster, rollout: Stored, put: Put) -> Intent {
+    let producer = Producer::Rollout(rollout.id().to_owned());
+    Intent {
+        hold: rollout.entry.safeguards.migrate,
+        ..intents::new_intent(cluster, Wish::Put(put), producer)
+    }
+}
+
 /// The update that stores `wishes`. Each joins its group's intent, or else makes one.
 pub fn order(cluster: &Cluster, draft: Draft, wishes: &[schedule::Wish]) -> Option<RegistryUpdate> {
     let (id, open) = (draft.stored.id(), of(cluster, draft.stored));
@@ -140,13 +149,7 @@ pub fn order(cluster: &Cluster, draft: Draft, wishes: &[schedule::Wish]) -> Opti
                 leaves_machine: false,
                 rank: first_rank + rank as u64,
             };
-            let new = || {
-                crate::intents::new_intent(
-                    cluster,
-                    Wish::Put(put),
-                    Producer::Rollout(id.to_owned()),
-                )
-            };
+            let new = || new_intent(cluster, draft.stored, put);
             (earlier.cloned().unwrap_or_else(new), journey)
         });
         *latest = journey;
@@ -214,7 +217,17 @@ fn hindrance(
         })
     };
     let blocked = || records().find_map(|record| intents::blockage(cluster, intent, record));
-    let Blocked { disk, reason } = failure().or_else(blocked)?;
+    let unmigrated = || {
+        super::migrations::is_due(cluster, intent, put).then_some(())?;
+        Some(Blocked {
+            disk: records().next()?.name.clone(),
+            reason: format!(
+                "its VM has yet to be migrated. If no command runs, run `tidewater rollout work {} --migrate CMD`",
+                rollout.id()
+            ),
+        })
+    };
+    let Blocked { disk, reason } = failure().or_else(blocked).or_else(unmigrated)?;
     let sources = records()
         .flat_map(|record| record.hosts())
         .filter(|it| rollout.turn(it).stage.is_out());

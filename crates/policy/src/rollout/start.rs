@@ -93,7 +93,7 @@ fn storable_safeguards(
         Ok(Safeguards::default())
     } else {
         Err(ApiError::conflict(format!(
-            "--waves, --soak, --check and --max-out-per-rack need `tidewater upgrade finish`. Until then the canaries \
+            "--waves, --soak, --check, --migrate and --max-out-per-rack need `tidewater upgrade finish`. Until then the canaries \
              soak for the controller's --soak of {:#}, unless you give --canary 0",
             cluster.soak
         )))

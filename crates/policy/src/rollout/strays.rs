@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_cluster::Cluster;
 use tidewater_cluster::store::rollouts::{JourneyEntry, Stored, journey_id};
-use tidewater_cluster::store::{Group, Home, Producer, Put, RegistryUpdate, Wish};
+use tidewater_cluster::store::{Group, Home, Put, RegistryUpdate};
 use tidewater_ownership::DiskId;
 
 use super::input::is_given_up;
-use super::puts::INTENTS_PER_STEP_MAX;
+use super::puts::{INTENTS_PER_STEP_MAX, new_intent};
 use super::update;
 use crate::intents;
 
@@ -72,11 +72,7 @@ pub fn send_home(cluster: &Cluster, rollout: Stored) -> Option<RegistryUpdate> {
                 disks: note(cluster, rollout, &group),
                 is_over: true,
             };
-            let intent = crate::intents::new_intent(
-                cluster,
-                Wish::Put(put),
-                Producer::Rollout(rollout.id().to_owned()),
-            );
+            let intent = new_intent(cluster, rollout, put);
             Some(
                 intents::store(cluster, update, &intent)
                     .put(&*journey_id(rollout.id(), &group), &journey),

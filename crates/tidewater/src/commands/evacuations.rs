@@ -203,14 +203,15 @@ pub(super) async fn follow(
          `tidewater evacuation cancel {0}`, and order it again with --hold or --exec",
         evacuation.id
     );
-    let mut hook = exec.map(|command| Hook::new(client.clone(), command));
+    let mut hook = exec.map(|command| Hook::new(client.clone(), command, None));
     let waited = wait::until_ended(
         client,
         &mut evacuation,
         waiting.patience.silence_timeout,
         |evacuation| {
             if let Some(hook) = &mut hook {
-                hook.run_for_ready(evacuation);
+                let moves = evacuation.moves.iter().chain(&evacuation.other_moves);
+                hook.run_for_ready(moves, |it| it.evacuation.as_ref() == Some(&evacuation.id));
             }
         },
     )

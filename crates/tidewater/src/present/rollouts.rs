@@ -142,6 +142,7 @@ fn limits(
         (options.keep_standbys, ", keep-standbys"),
         (options.returns, ", return"),
         (safeguards.check, ", check"),
+        (safeguards.migrate, ", migrate"),
         (options.expect_reboot, ", expect-reboot"),
         (options.allow_controller_outage, ", allow-controller-outage"),
     ];

@@ -18,6 +18,7 @@ impl Job for Rollout {
         let hands = [
             (self.options.exec, " --exec CMD"),
             (self.safeguards.check, " --check CMD"),
+            (self.safeguards.migrate, " --migrate CMD"),
         ];
         match String::from_iter(hands.iter().filter(|it| it.0).map(|it| it.1)).as_str() {
             "" => format!("rollout show {} --wait", self.id),

@@ -1,6 +1,6 @@
 //! What operators and workers can ask of a rollout. Asking for what already holds changes nothing, and succeeds.
 
-use tidewater_api::{FinishHost, RolloutState, SetRollout, TakeHost};
+use tidewater_api::{FailedMigration, FinishHost, RolloutState, SetRollout, TakeHost};
 use tidewater_cluster::store::rollouts::{Stage, Turn};
 use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_ownership::HostName;
@@ -117,6 +117,19 @@ impl Draft<'_> {
                      `tidewater rollout skip {id} --host {host}`"
                 )));
             }
+        }
+        Ok(())
+    }
+
+    /// Counts a migration that has failed as a host's failure would count. If the rollout goes on, it tries that VM again.
+    pub fn fail_migration(
+        &mut self,
+        FailedMigration { vm, failure }: &FailedMigration,
+    ) -> ApiResult<()> {
+        self.expect_unfinished()?;
+        self.entry.failures += 1;
+        if self.entry.failures > self.entry.options.max_failures {
+            self.halt(tidy(&format!("{vm} could not be migrated: {failure}")));
         }
         Ok(())
     }

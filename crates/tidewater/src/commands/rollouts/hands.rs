@@ -19,10 +19,16 @@ pub(crate) struct Hands {
     /// its soak. Implies --wait.
     #[arg(long, value_name = "CMD", value_parser = shell_command)]
     pub(super) check: Option<String>,
+    /// Run this to migrate each VM whose disks are ready, as `evacuate --exec` does. Implies --wait
+    ///
+    /// It has TIDEWATER_VM, TIDEWATER_DISKS, TIDEWATER_FROM and TIDEWATER_TO set. A failure leaves the VM where it is, and counts
+    /// towards --max-failures. Give it to only one worker at a time.
+    #[arg(long, value_name = "CMD", value_parser = shell_command)]
+    pub(super) migrate: Option<String>,
 }
 
 impl Hands {
     pub(super) fn is_empty(&self) -> bool {
-        self.exec.is_none() && self.check.is_none()
+        self.exec.is_none() && self.check.is_none() && self.migrate.is_none()
     }
 }

@@ -6,9 +6,10 @@ mod start;
 mod supervisor;
 mod worker;
 
+use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use tidewater_api::{
     Client, ClientError, FinishHost, Rollout, RolloutHostState, RolloutState, Safeguards,
@@ -17,12 +18,14 @@ use tidewater_api::{
 use tidewater_ownership::HostName;
 use tokio::process::Command;
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use self::checker::keep_checking;
 use self::hands::Hands;
 use self::start::{Limits, Start};
 use self::supervisor::Supervise;
 use self::worker::Worker;
+use super::hook::Hook;
 use super::values::{Patience, Waiting};
 use crate::access::Access;
 use crate::output::{Output, remark};
@@ -222,15 +225,30 @@ async fn follow(
     patience: Patience,
     output: &Output,
 ) -> Result<()> {
+    let id = rollout.id.clone();
+    ensure!(
+        hands.migrate.is_none() || rollout.safeguards.migrate,
+        "rollout {id} hands its disks over without waiting for a command. Stop it with \
+         `tidewater rollout cancel {id}`, and start it again with --migrate"
+    );
     let (client, mut helpers) = (&access.client()?, JoinSet::new());
     let mut worker = (hands.exec).map(|command| Worker::new(access.arguments(), command));
     if let Some(command) = hands.check {
-        helpers.spawn(keep_checking(client.clone(), rollout.id.clone(), command));
+        helpers.spawn(keep_checking(client.clone(), id.clone(), command));
     }
     let tend = |rollout: &Rollout| worker.iter_mut().for_each(|worker| worker.tend(rollout));
-    let waited = wait::until_ended(client, &mut rollout, patience.silence_timeout, tend).await;
-    let (id, state, reason) = (rollout.id.clone(), rollout.state, rollout.reason.clone());
+    let mut hook =
+        (hands.migrate).map(|command| Hook::new(client.clone(), command, Some(id.clone())));
+    let waited = tokio::select! {
+        waited = wait::until_ended(client, &mut rollout, patience.silence_timeout, tend) => waited,
+        never = keep_migrating(client, &id, hook.as_mut()) => match never {},
+    };
+    let (state, reason) = (rollout.state, rollout.reason.clone());
     if waited.is_ok() {
+        if let Some(hook) = hook {
+            let limit = Duration::from_secs_f64(rollout.options.host_timeout_seconds);
+            timeout(limit, hook.finish()).await.ok();
+        }
         if let Some(worker) = worker {
             worker
                 .finish(client, &rollout, patience.silence_timeout)
@@ -262,5 +280,20 @@ async fn follow(
     Ok(())
 }
 
+/// Has `hook` migrate each VM of the rollout `id` that is due.
+async fn keep_migrating(client: &Client, id: &str, hook: Option<&mut Hook>) -> Infallible {
+    let Some(hook) = hook else {
+        return std::future::pending().await;
+    };
+    loop {
+        // The wait for the rollout asks the same controllers, and reports any failure that matters.
+        let due = client.due_migrations(id).await.unwrap_or_default();
+        hook.run_for_ready(&due, |_| true);
+        sleep(MIGRATION_POLL_INTERVAL).await;
+    }
+}
+
+/// A VM that is ready may be slowed until it is migrated, so it should not wait long. The value is a judgement.
+const MIGRATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause before a request that got no answer is sent again.
 const RETRY_DELAY: Duration = Duration::from_millis(200);

@@ -131,6 +131,7 @@ impl Start {
                 soak_seconds: self.soak.map(|time| time.as_secs_f64()),
                 max_out_per_rack: self.max_out_per_rack,
                 check: self.hands.check.is_some(),
+                migrate: self.hands.migrate.is_some(),
             },
             options: RolloutOptions {
                 max_out: self.max_out,

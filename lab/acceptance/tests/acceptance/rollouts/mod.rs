@@ -3,6 +3,7 @@
 mod control_plane;
 mod destinations;
 mod guests;
+mod migrations;
 mod other_orders;
 mod waves;
 mod workers;
@@ -31,14 +32,19 @@ impl<'a> Patches<'a> {
         Ok(Self { cluster, directory })
     }
 
-    /// Starts `tidewater rollout LINE --exec COMMAND`.
-    fn worker(&self, line: &str) -> Result<Child> {
-        let command = format!(
-            "cd {}; h=$TIDEWATER_HOST; echo $PPID >$h.group; echo $h >>begun
+    /// The command, which goes by the `name` that its shell works out.
+    fn command(&self, name: &str) -> String {
+        format!(
+            "cd {}; h={name}; echo $PPID >$h.group; echo $h >>begun
              while [ -e begun ] && [ ! -s $h.exit ]; do sleep 0.02; done
              code=$(cat $h.exit); rm $h.exit; exit $code",
             self.directory.display()
-        );
+        )
+    }
+
+    /// Starts `tidewater rollout LINE --exec COMMAND`.
+    fn worker(&self, line: &str) -> Result<Child> {
+        let command = self.command("$TIDEWATER_HOST");
         let mut worker = self.cluster.cli().command(&["rollout"]);
         worker
             .args(words(line))
