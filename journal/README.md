@@ -74,6 +74,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | file | subject |
 | --- | --- |
 | [rollout](rollout.md) | how a rollout is stored, what `ready` means, and how each host is patched once |
+| [accepted-losses](accepted-losses.md) | how an asynchronous standby takes over under its disk's name, and how the loss is bounded |
 | [rollout-waves](rollout-waves.md) | why waves are not stored, what ends a soak, and how the operator's check is awaited |
 | [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
 | [patch-baselines-and-holds](patch-baselines-and-holds.md) | what "done" is measured against, and who may lift a cordon |

@@ -608,6 +608,9 @@ pub struct CopyReport {
     /// For a standby: whether an owner has lately told it that it limps.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_on_probation: bool,
+    /// For a standby: whether its owner has sent it nothing for two seconds. An agent of version 11 does not say.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_owner_silent: bool,
     /// Whether the copy is a former owner whose files are from after its retirement, at which it was in no doubt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_retired_whole: bool,

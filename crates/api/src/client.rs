@@ -450,6 +450,29 @@ impl Client {
             .await
     }
 
+    /// Like [`Client::start_failover`], but standbys that lack writes take over too.
+    pub async fn accept_loss(
+        &self,
+        host: &HostName,
+        request: &AcceptLoss,
+    ) -> ClientResult<Failover> {
+        let path = format!("/v1/failovers/{host}/accept-loss");
+        self.send(Method::POST, &path, request).await
+    }
+
+    /// What the failover of a host would do now.
+    pub async fn plan_failover(
+        &self,
+        host: &HostName,
+        query: &FailoverQuery,
+    ) -> ClientResult<Failover> {
+        let path = format!("/v1/failovers/{host}/plan");
+        (self.call(RetryPolicy::WaitForLeader, Method::GET, &path, |it| {
+            it.query(query)
+        }))
+        .await
+    }
+
     /// The latest failover of a host.
     pub async fn failover(&self, host: &HostName) -> ClientResult<Failover> {
         self.send_without_body(Method::GET, &format!("/v1/failovers/{host}"))

@@ -121,6 +121,9 @@ impl Version {
     /// The first version in which a rollout stores its safeguards, and the boot in which each host was back.
     pub const ROLLOUT_SAFEGUARDS: Self = Self(12);
 
+    /// The first version in which a failover can accept the loss of writes.
+    pub const ACCEPTED_LOSSES: Self = Self(12);
+
     /// The first version in which agents tell an owner where the clients of its plain exports are.
     pub const ONE_PLAIN_WRITER: Self = Self(12);
 

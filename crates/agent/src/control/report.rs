@@ -468,6 +468,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             may_be_incomplete: false,
             is_retiring: false,
             is_on_probation: false,
+            is_owner_silent: false,
             fault_kind: None,
             unreadable_blocks: Vec::new(),
             uncompared: Vec::new(),

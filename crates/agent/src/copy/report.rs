@@ -21,6 +21,8 @@ const FINAL_STATS_RETENTION: Duration = Duration::from_secs(60);
 /// A standby that a queued promotion goes to counts as out of contact once it has taken nothing for this long. Its
 /// stream stays open while it says that it is busy. The value is a judgement.
 const STANDBY_SILENT_AFTER: Duration = Duration::from_secs(5);
+/// An owner that works sends its standby something well within this time, even if its guest is idle.
+const OWNER_SILENT_AFTER: Duration = Duration::from_secs(2);
 /// How many slices a move's map of dirty blocks has. The map is only displayed.
 const MAP_SLICES: u64 = 128;
 
@@ -70,6 +72,7 @@ impl LocalCopy {
             .point()
             .filter(|_| epochs.won == Epoch::UNINITIALIZED);
         let attachments = volume.gate().enforced_attachments();
+        let last_frame_at = self.received.borrow().last_frame_at;
         report.copies.push(CopyReport {
             disk: identity.disk,
             name: identity.name.clone(),
@@ -106,6 +109,8 @@ impl LocalCopy {
                 && volume.replica().may_be_incomplete(),
             is_retiring: status.is_retiring,
             is_on_probation: self.probation.get().is_some(),
+            is_owner_silent: point.is_some()
+                && last_frame_at.is_none_or(|at| at.elapsed() >= OWNER_SILENT_AFTER),
             was_retired_whole: volume.was_retired_whole(),
             forgoes_blocks: volume.image().forgoes_blocks(),
             holds_instant: Some(self.holds_instant()),

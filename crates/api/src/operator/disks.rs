@@ -71,6 +71,9 @@ pub struct Disk {
     pub serving: bool,
     /// Set while the disk is not safe to serve without a silent host, or an operator's choice.
     pub waiting: Option<Waiting>,
+    /// Why no copy serves the disk now, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unserved: Option<String>,
     /// The space that the owner's sparse image takes up. If that is unknown, this is the disk's size.
     pub allocated_bytes: u64,
     /// Whether the owner's copy is lost, or its host has not reported it to this controller.
@@ -325,6 +328,8 @@ pub struct DiskFilter {
     pub vm: Option<String>,
     /// Only disks with a standby, or only those without.
     pub standby: Option<bool>,
+    /// Only disks that no copy serves now, or only the others.
+    pub unserved: Option<bool>,
     /// Only names that start with this.
     pub prefix: Option<String>,
 }

@@ -306,6 +306,9 @@ pub struct Status {
     pub hosts_up: u64,
     /// How many disks there are.
     pub disks: u64,
+    /// How many of them no copy serves now.
+    #[serde(default)]
+    pub unserved_disks: u64,
     /// How many disks have a standby.
     pub standbys: u64,
     /// How many moves are under way.

@@ -13,6 +13,9 @@ pub struct FailoverEntry {
     pub id: uuid::Uuid,
     pub is_automatic: bool,
     pub ordered_at: Timestamp,
+    /// How many seconds of writes each disk may lose, if the operator accepts any loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss_seconds_max: Option<u64>,
     /// Until every disk has been accepted or refused, the generation in which the order was given. An
     /// order from another generation may come from a backup, so it accepts no further disks.
     pub choosing_in: Option<u64>,
@@ -26,12 +29,24 @@ pub struct FailoverGroup {
     pub disks: BTreeSet<DiskId>,
     /// The disks that the failed host owned, each with its promotion.
     pub promotions: BTreeMap<DiskId, MoveId>,
+    /// The disks that were started from their standbys instead, each with what it may have lost.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub losses: BTreeMap<DiskId, LostWrites>,
     /// The disks that were attached to the failed host.
     pub attached: BTreeSet<DiskId>,
     pub stage: FailoverStage,
     /// The host on which the VM's machine was told to restart, or why there was none. It is not set if
     /// libvirt had no such machine on the failed host.
     pub restart: Option<Result<HostName, String>>,
+}
+
+/// What a disk loses if its standby takes over alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostWrites {
+    /// No write is lost that is older than this.
+    pub seconds: u64,
+    /// When the standby's recovery point was taken, by the owner's clock.
+    pub point_taken_at: Option<Timestamp>,
 }
 
 /// How far one group has got.

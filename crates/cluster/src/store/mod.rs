@@ -31,7 +31,7 @@ pub use self::entries::{
     revocation_id, revoked_controllers_prefix,
 };
 pub use self::evacuations::EvacuationEntry;
-pub use self::failovers::{FailoverEntry, FailoverGroup, FailoverStage};
+pub use self::failovers::{FailoverEntry, FailoverGroup, FailoverStage, LostWrites};
 pub use self::homes::{Home, HomesEntry};
 pub use self::hosts::{Hold, PowerOffQuestion};
 pub use self::intents::{Avoid, Group, Intent, Producer, Put, Wish};

@@ -59,6 +59,12 @@ fn fleet(cluster: &Cluster, scrape: &mut Scrape) {
         .map(|host| if cluster.is_up(host) { "up" } else { "down" });
     scrape.family("hosts", "Hosts", "state", count(["up", "down"], states));
     scrape.gauge("disks", "Disks", catalog.names.len() as f64);
+    let unserved = tidewater_policy::views::unserved(cluster).len();
+    scrape.gauge(
+        "unserved_disks",
+        "Disks that no copy serves now",
+        unserved as f64,
+    );
     scrape.gauge(
         "evacuations",
         "Evacuations under way",

@@ -101,7 +101,7 @@ fn automatic_orders(controller: &Controller, limit: Seconds) -> Vec<RegistryUpda
     let order = |host| {
         controller.read(|cluster| {
             let is_due = failover::is_due(cluster, host, limit);
-            is_due.then(|| failover::order(cluster, host, true).ok())?
+            is_due.then(|| failover::order(cluster, host, failover::Terms::Automatic).ok())?
         })
     };
     silent.iter().filter_map(order).collect()

@@ -604,6 +604,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         may_be_incomplete: false,
         is_retiring: false,
         is_on_probation: false,
+        is_owner_silent: false,
         fault_kind: None,
         unreadable_blocks: Vec::new(),
         uncompared: Vec::new(),

@@ -67,6 +67,20 @@ impl DiskRecord {
         self.succeeded_by(next, call)
     }
 
+    /// Returns the record in which the standby owns the disk, because an operator gives up what only the silent owner has.
+    ///
+    /// This is a forced start of a disk that does not wait. Nothing stops an owner that is only cut off, so its copy is
+    /// kept with all that it goes on to acknowledge. A record in doubt may name the wrong copies, and so is left alone.
+    pub fn start_from_standby(&self, call: &RollCall) -> Option<Self> {
+        let standby = &self.standby.as_ref()?.location;
+        let is_abandoned =
+            !self.deleted && !self.is_in_doubt(call) && !call.has_answered(&self.owner.host);
+        let mut candidates = self.candidates(call).into_iter();
+        let chosen =
+            candidates.find(|it| it.location == *standby && !self.differs(standby.copy))?;
+        is_abandoned.then(|| self.force_start(chosen, call))
+    }
+
     /// Returns whether this record's move may have ended without its knowledge. A roll call or a
     /// forced start that drops such a move must forget it, and not say how it ended.
     pub fn may_have_missed_ending(&self, call: &RollCall) -> bool {

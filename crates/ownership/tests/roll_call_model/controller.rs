@@ -165,7 +165,21 @@ impl World {
             let chosen = record.candidates(call).into_iter().find(is_chosen)?;
             Some(record.force_start(chosen, call))
         })?;
-        self.ledger.replaced = (next.owner != record.owner).then_some(record.owner.copy);
+        self.overrule(next, scenario)
+    }
+
+    /// `policy/failover/loss.rs`.
+    pub(crate) fn accept_loss(&mut self, roll: Roll, scenario: &Scenario) -> Option<()> {
+        let record = self.record.as_ref()?;
+        let next = self.hold(roll, &self.answers(roll), scenario.flaw, |call| {
+            record.start_from_standby(call)
+        })?;
+        self.overrule(next, scenario)
+    }
+
+    fn overrule(&mut self, next: DiskRecord, scenario: &Scenario) -> Option<()> {
+        let owner = &self.record.as_ref()?.owner;
+        self.ledger.replaced = (next.owner != *owner).then_some(owner.copy);
         self.store_settlement(next, scenario);
         self.ledger.was_overruled = true;
         Some(())

@@ -153,6 +153,28 @@ fn an_operator_overrules_the_roll_call_beside_a_sync_standby() {
         .keeps_every_promise();
 }
 
+/// The owner may be serving all the while, or be handing the disk over.
+#[test]
+fn an_operator_accepts_the_loss_of_a_silent_owners_writes() {
+    for orders in [&[][..], &[Promote]] {
+        let scenario = Scenario {
+            accepts_losses: true,
+            ..story(&[AddStandby(BIRCH, Async)], orders, 1)
+        };
+        scenario.keeps_every_promise();
+    }
+}
+
+#[test]
+fn random_walks_in_which_losses_are_accepted() {
+    let seeds = Vec::from_iter(0..20_000 * 10_u64.pow(depth().into()));
+    assert_walks_keep_every_promise(&seeds, |random| Scenario {
+        setup: vec![AddStandby(BIRCH, random.pick(&[Async, Sync]))],
+        accepts_losses: true,
+        ..random_scenario(random)
+    });
+}
+
 /// The controllers replace a standby that is out of service. If the owner was rolled back and an operator
 /// has waived that standby's host, the old standby may hold the only flushed writes.
 #[test]

@@ -34,6 +34,8 @@ pub(crate) struct Scenario {
     pub machine: Option<Machine>,
     /// Whether the operator may waive hosts and force the disk to start at any time that it waits.
     pub has_rash_operator: bool,
+    /// Whether the operator may give the disk to its standby whenever its owner is silent.
+    pub accepts_losses: bool,
     pub writes_max: u8,
     /// The most steps for which [`crate::steps::Kind::Fault`] holds, on any path.
     pub faults_max: usize,

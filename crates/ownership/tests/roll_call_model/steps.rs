@@ -25,6 +25,7 @@ pub(crate) enum Step {
     Expire,
     CallRoll(Roll),
     ForceStart(Roll, Option<HostId>),
+    AcceptLoss(Roll),
 
     Restart(HostId),
     Reboot(HostId),
@@ -158,6 +159,9 @@ impl World {
             if roll != EVERYONE {
                 steps.push((Step::CallRoll(roll), Kind::Optional));
             }
+            if scenario.accepts_losses {
+                steps.push((Step::AcceptLoss(roll), Kind::Fault));
+            }
             if scenario.has_rash_operator {
                 steps.push((Step::CallRoll(waive(roll)), Kind::Fault));
                 let heard = HOSTS.into_iter().filter(|host| silent >> host & 1 == 0);
@@ -205,6 +209,7 @@ impl World {
             Step::Expire => self.expire()?,
             Step::CallRoll(roll) => self.call_roll(roll, scenario)?,
             Step::ForceStart(roll, host) => self.force_start(roll, host, scenario)?,
+            Step::AcceptLoss(roll) => self.accept_loss(roll, scenario)?,
 
             Step::Restart(host) => self.restart(host),
             Step::Reboot(host) => self.reboot(host, scenario),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewater_cluster::Cluster;
 use tidewater_cluster::fleet::{Seconds, UP_SECONDS};
-use tidewater_cluster::store::Versioned;
+use tidewater_cluster::store::{FailoverEntry, Versioned};
 use tidewater_ownership::{DiskRecord, HostName};
 
 use super::DISKS_PER_STEP_MAX;
@@ -40,8 +40,10 @@ pub(crate) enum Obstacle {
 
 /// What an order does about one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Choice {
+pub(crate) enum Choice {
     Accept,
+    /// Its disks are started from standbys that may lack writes.
+    AcceptLoss,
     /// Some report has yet to arrive.
     Undecided,
     Refuse,
@@ -52,6 +54,12 @@ impl<'a> Group<'a> {
     pub(crate) fn owned(&self) -> impl Iterator<Item = &'a Versioned<DiskRecord>> {
         let disks = self.disks.iter().copied();
         disks.filter(|record| record.owner.host == *self.host)
+    }
+
+    /// The disks whose guest must be fenced.
+    pub(crate) fn attached(&self) -> impl Iterator<Item = &'a Versioned<DiskRecord>> {
+        let disks = self.disks.iter().copied();
+        disks.filter(|record| record.attachments.on(self.host).is_some())
     }
 }
 
@@ -109,18 +117,38 @@ pub(crate) fn obstacle(
     }
 }
 
-/// Decides about `group` for an order that this leader first saw at `seen_at`.
-pub(super) fn choose(
+/// Decides about `group` for the order `entry`, which this leader first saw at `seen_at`.
+pub(crate) fn choose(
     cluster: &Cluster,
     group: &Group,
-    is_automatic: bool,
+    entry: &FailoverEntry,
     seen_at: Seconds,
 ) -> Choice {
     let choices =
-        (group.disks.iter()).map(|it| choose_disk(cluster, group, it, is_automatic, seen_at));
-    match choices.max().expect("a group has a disk") {
+        (group.disks.iter()).map(|it| choose_disk(cluster, group, it, entry.is_automatic, seen_at));
+    let choice = match (
+        choices.max().expect("a group has a disk"),
+        entry.loss_seconds_max,
+    ) {
+        (Choice::Refuse, Some(seconds_max)) => choose_loss(cluster, group, seconds_max, seen_at),
+        (choice, _) => choice,
+    };
+    match choice {
         Choice::Undecided if cluster.now - seen_at > UNDECIDED_SECONDS_MAX => Choice::Refuse,
         choice => choice,
+    }
+}
+
+/// Decides about a `group` that cannot be failed over without loss.
+fn choose_loss(cluster: &Cluster, group: &Group, seconds_max: u64, seen_at: Seconds) -> Choice {
+    let standbys = group.owned().flat_map(|it| &it.standby);
+    let mut hosts = standbys.map(|it| &it.location.host).chain([group.host]);
+    if hosts.any(|it| !cluster.has_reported_since(it, seen_at) && !cluster.is_known_down(it)) {
+        Choice::Undecided
+    } else if super::loss::is_acceptable(cluster, group, seconds_max) {
+        Choice::AcceptLoss
+    } else {
+        Choice::Refuse
     }
 }
 

@@ -7,7 +7,8 @@
 //!
 //! A *group* is the disks of one VM that depend on the host. Each group passes these stages:
 //!
-//! 1. It is accepted only if every disk that the host owns can be promoted without loss.
+//! 1. It is accepted only if every disk that the host owns can be promoted without loss. Or else, if the operator accepts
+//!    a `loss`, they are all started from their standbys at once, and the group goes on from step 3.
 //! 2. **Preparing.** The promotions start, but are held. Each standby fences its owner and asks for the
 //!    disk, which the hold refuses. If any promotion ends now, the others are aborted, so no disk has
 //!    changed hands and the guest keeps its attachments. A group with one promotion and no attachment
@@ -22,6 +23,7 @@
 //! same way. `journal/host-failover.md` has the reasons.
 
 mod choice;
+mod loss;
 mod restart;
 mod stages;
 mod together;
@@ -31,19 +33,60 @@ use std::collections::BTreeSet;
 use jiff::Timestamp;
 use tidewater_cluster::fleet::Seconds;
 use tidewater_cluster::store::{FailoverEntry, FailoverStage, RegistryUpdate};
-use tidewater_cluster::{ApiResult, Cluster};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
+use tidewater_version::Version;
 
-use self::choice::Choice;
-pub(crate) use self::choice::{Group, Obstacle, groups, obstacle};
+pub(crate) use self::choice::{Choice, Group, Obstacle, choose, groups, obstacle};
+pub(crate) use self::loss::estimate;
 pub use self::together::companions;
 
 /// How many disks one step may change. A disk takes up to three of a transaction's 127 operations.
 pub(crate) const DISKS_PER_STEP_MAX: usize = 40;
 
+/// Who orders a failover, and what it may cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Terms {
+    /// The controllers order it for a silent host.
+    Automatic,
+    /// An operator does.
+    Lossless,
+    /// An operator does, and lets each disk lose the writes of this many seconds.
+    Losing(u64),
+}
+
+/// An order that has dealt with no disk yet.
+pub(crate) fn new_entry(cluster: &Cluster, terms: Terms) -> FailoverEntry {
+    FailoverEntry {
+        id: uuid::Uuid::new_v4(),
+        is_automatic: terms == Terms::Automatic,
+        ordered_at: Timestamp::now(),
+        loss_seconds_max: match terms {
+            Terms::Losing(seconds) => Some(seconds),
+            Terms::Automatic | Terms::Lossless => None,
+        },
+        choosing_in: Some(cluster.catalog.mark().generation),
+        groups: Vec::new(),
+    }
+}
+
+/// Whether the reports since `asked_at` show what any failover of `host` would do with each disk, and what that would lose.
+pub fn is_foreseeable(cluster: &Cluster, host: &HostName, asked_at: Seconds) -> bool {
+    let entry = new_entry(cluster, Terms::Losing(u64::MAX));
+    (groups(cluster, host).iter())
+        .all(|it| choose(cluster, it, &entry, asked_at) != Choice::Undecided)
+}
+
 /// The update that orders the failover of `host`. If an earlier order is still active, its groups carry
 /// on under the new one, except that those which have ended or only wait, and depend on the host, are tried again.
-pub fn order(cluster: &Cluster, host: &HostName, is_automatic: bool) -> ApiResult<RegistryUpdate> {
+pub fn order(cluster: &Cluster, host: &HostName, terms: Terms) -> ApiResult<RegistryUpdate> {
+    if matches!(terms, Terms::Losing(_))
+        && cluster.catalog.cluster_version() < Version::ACCEPTED_LOSSES
+    {
+        return Err(ApiError::conflict(
+            "--accept-loss needs `tidewater upgrade finish`. Until then, use `tidewater disk recover`",
+        ));
+    }
     let earlier = cluster.catalog.failovers.get(host);
     let active = earlier.filter(|earlier| earlier.is_active());
     let untaken = groups(cluster, host)
@@ -60,13 +103,10 @@ pub fn order(cluster: &Cluster, host: &HostName, is_automatic: bool) -> ApiResul
         false => group.disks.is_disjoint(&remaining),
     });
     let entry = FailoverEntry {
-        id: uuid::Uuid::new_v4(),
-        is_automatic,
-        ordered_at: Timestamp::now(),
-        choosing_in: Some(cluster.catalog.mark().generation),
         groups: groups.cloned().collect(),
+        ..new_entry(cluster, terms)
     };
-    let how = if is_automatic {
+    let how = if entry.is_automatic {
         ", since it is silent"
     } else {
         ""
@@ -146,16 +186,20 @@ pub fn step(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate> {
             if (group.disks.iter()).any(|record| read.group_of(record.id).is_some()) {
                 continue;
             }
-            match choice::choose(cluster, &group, entry.is_automatic, soft.seen_at(host)) {
-                Choice::Accept if group.disks.len() <= room => {
-                    room -= group.disks.len();
-                    let (begun, changes) = stages::begin(cluster, &group);
-                    entry.groups.push(begun);
-                    updates.extend(changes);
+            let (begun, changes) = match choose(cluster, &group, &entry, soft.seen_at(host)) {
+                Choice::Refuse => continue,
+                Choice::Accept if group.disks.len() <= room => stages::begin(cluster, &group),
+                Choice::AcceptLoss if group.disks.len() <= room => {
+                    loss::begin(cluster, &group, soft.seen_at(host))
                 }
-                Choice::Accept | Choice::Undecided => has_more = true,
-                Choice::Refuse => {}
-            }
+                Choice::Accept | Choice::AcceptLoss | Choice::Undecided => {
+                    has_more = true;
+                    continue;
+                }
+            };
+            room -= group.disks.len();
+            entry.groups.push(begun);
+            updates.extend(changes);
         }
     }
     if !has_more {

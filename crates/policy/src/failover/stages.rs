@@ -14,25 +14,29 @@ use crate::standbys::{check_failover, start_promotion, withdraw_for_failover};
 /// promotion reports twenty times a second, so this is time for four reports.
 const STANDBY_REPORT_SECONDS: f64 = 0.2;
 
-/// Starts the promotions of a group that has been accepted. The update is `None` if they were refused
-/// after all, and the group's stage then says why.
-pub(super) fn begin(cluster: &Cluster, group: &Group) -> (FailoverGroup, Option<RegistryUpdate>) {
-    let attached =
-        (group.disks.iter()).filter(|record| record.attachments.on(group.host).is_some());
-    let promotions = group.owned().count();
-    let held = promotions > 1 || (promotions == 1 && attached.clone().next().is_some());
-    let mut begun = FailoverGroup {
+/// The entry of a `group` that has been accepted, with no disk's fate in it yet.
+pub(super) fn begun(group: &Group, stage: FailoverStage) -> FailoverGroup {
+    FailoverGroup {
         vm: group.vm.cloned(),
         disks: group.disks.iter().map(|record| record.id).collect(),
         promotions: Default::default(),
+        losses: Default::default(),
         restart: None,
-        attached: attached.map(|record| record.id).collect(),
-        stage: if held {
-            FailoverStage::Preparing
-        } else {
-            FailoverStage::Promoting
-        },
+        attached: group.attached().map(|record| record.id).collect(),
+        stage,
+    }
+}
+
+/// Starts the promotions of a group that has been accepted. The update is `None` if they were refused
+/// after all, and the group's stage then says why.
+pub(super) fn begin(cluster: &Cluster, group: &Group) -> (FailoverGroup, Option<RegistryUpdate>) {
+    let promotions = group.owned().count();
+    let held = promotions > 1 || (promotions == 1 && group.attached().next().is_some());
+    let stage = match held {
+        true => FailoverStage::Preparing,
+        false => FailoverStage::Promoting,
     };
+    let mut begun = begun(group, stage);
     let mut update = Ok(cluster.new_update());
     for record in &group.disks {
         let mut changes = Vec::new();
@@ -134,7 +138,7 @@ pub(super) fn is_at_work(cluster: &Cluster, group: &FailoverGroup) -> bool {
 }
 
 /// The change that fences the guest on `host`, if the disk has one there.
-fn fence(record: &DiskRecord, host: &HostName) -> Option<Change> {
+pub(super) fn fence(record: &DiskRecord, host: &HostName) -> Option<Change> {
     (record.attachments.on(host)).map(|_| Change::Fence(host.clone()))
 }
 

@@ -13,6 +13,7 @@ use crate::facts::guests::has_ended;
 
 /// A disk as the API shows it.
 pub fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
+    let unserved = super::why_unserved(cluster, record);
     let corrected = with_last_known_owner(cluster, record);
     let record = corrected.as_ref().unwrap_or(record);
     let owner = cluster.copy_report(&record.owner);
@@ -56,6 +57,7 @@ pub fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         ),
         copies,
         leftovers,
+        unserved,
         standby: standby(cluster, record),
         vm: record.vm.clone(),
         attached,

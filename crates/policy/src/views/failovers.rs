@@ -1,8 +1,8 @@
 //! The failover of a host as operators see it, with the next step for each disk that was refused.
 
-use tidewater_api::{Failover, FailoverState, RefusedDisk, RestartedVm};
-use tidewater_cluster::fleet::Silence;
-use tidewater_cluster::store::{FailoverEntry, FailoverGroup, FailoverStage};
+use tidewater_api::{Failover, FailoverState, Loss, RefusedDisk, RestartedVm};
+use tidewater_cluster::fleet::{Seconds, Silence};
+use tidewater_cluster::store::{FailoverEntry, FailoverGroup, FailoverStage, LostWrites};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, hung_drive};
 use tidewater_ownership::{DiskRecord, HostName, Refusal};
 
@@ -10,7 +10,7 @@ use super::vms::machine_error;
 use crate::checks::explain_wait;
 use crate::disks::{recovery_advice, start_command};
 use crate::facts::machines;
-use crate::failover::{self, DISKS_PER_STEP_MAX, Group, Obstacle};
+use crate::failover::{self, Choice, DISKS_PER_STEP_MAX, Group, Obstacle, Terms};
 use crate::standbys::PromotionObstacle;
 
 /// The latest failover of `host`.
@@ -18,7 +18,10 @@ pub fn failover(cluster: &Cluster, host: &HostName) -> ApiResult<Failover> {
     let entry = cluster.catalog.failovers.get(host);
     let entry = entry.ok_or_else(|| ApiError::not_found(format!("{host} has no failover")))?;
     let catalog = cluster.catalog;
-    let promotions = entry.groups.iter().flat_map(|it| it.promotions.keys());
+    let promotions =
+        (entry.groups.iter()).flat_map(|it| it.promotions.keys().chain(it.losses.keys()));
+    let losses = entry.groups.iter().flat_map(|it| &it.losses);
+    let losses = losses.filter_map(|(id, lost)| Some(loss(catalog.disks.get(id)?, *lost)));
     let promoted = (catalog.records(promotions)).filter(|record| record.owner.host != *host);
     let attached = entry.groups.iter().flat_map(|group| &group.attached);
     let fenced = (catalog.records(attached)).filter(|it| it.attachments.on(host).is_none());
@@ -42,13 +45,74 @@ pub fn failover(cluster: &Cluster, host: &HostName) -> ApiResult<Failover> {
         host: host.clone(),
         is_automatic: entry.is_automatic,
         ordered_at: entry.ordered_at,
+        dry_run: false,
         state,
+        losses: losses.collect(),
         promoted: promoted.map(|record| record.name.clone()).collect(),
         refused,
         fenced: fenced.map(|record| record.name.clone()).collect(),
         vms,
         blocked: blockage(cluster, host, entry),
     })
+}
+
+/// What a failover of `host` on these `terms` would do, by the reports since `asked_at`.
+pub fn failover_plan(
+    cluster: &Cluster,
+    host: &HostName,
+    terms: Terms,
+    asked_at: Seconds,
+) -> Failover {
+    let entry = failover::new_entry(cluster, terms);
+    let mut plan = Failover {
+        host: host.clone(),
+        is_automatic: false,
+        ordered_at: entry.ordered_at,
+        dry_run: true,
+        state: FailoverState::Ended,
+        promoted: Vec::new(),
+        losses: Vec::new(),
+        refused: Vec::new(),
+        fenced: Vec::new(),
+        vms: Vec::new(),
+        blocked: None,
+    };
+    for group in failover::groups(cluster, host) {
+        let choice = failover::choose(cluster, &group, &entry, asked_at);
+        let lossy = group.owned().filter(|_| choice != Choice::Accept);
+        (plan.losses)
+            .extend(lossy.filter_map(|it| Some(loss(it, failover::estimate(cluster, it).ok()?))));
+        if matches!(choice, Choice::Accept | Choice::AcceptLoss) {
+            plan.promoted
+                .extend(group.owned().map(|it| it.name.clone()));
+            plan.fenced
+                .extend(group.attached().map(|it| it.name.clone()));
+        } else {
+            plan.refused.extend(refusals(cluster, &entry, &group));
+        }
+    }
+    plan
+}
+
+fn loss(record: &DiskRecord, lost: LostWrites) -> Loss {
+    Loss {
+        disk: record.name.clone(),
+        loss_seconds: lost.seconds,
+        point_taken_at: lost.point_taken_at,
+    }
+}
+
+/// The sentence that ends the refusal of a disk, about the loss that would bring it back under its own name.
+fn loss_advice(cluster: &Cluster, entry: &FailoverEntry, record: &DiskRecord) -> String {
+    let is_asked = entry.loss_seconds_max.is_some() && record.standby.is_some();
+    match failover::estimate(cluster, record) {
+        Ok(LostWrites { seconds, .. }) if entry.loss_seconds_max < Some(seconds) => format!(
+            ". To keep its name, and lose any writes of the last {seconds} s, give --accept-loss {}m within two minutes",
+            seconds.div_ceil(60) + 2
+        ),
+        Err(why) if is_asked => format!(". No loss can be accepted, because {why}"),
+        _ => String::new(),
+    }
 }
 
 /// What has become of the group's machine, if it had one on the `failed` host.
@@ -128,6 +192,10 @@ fn refusals(cluster: &Cluster, entry: &FailoverEntry, group: &Group) -> Vec<Refu
         let stage = entry.group_of(record.id).map(|group| &group.stage);
         let again = format!("Run `tidewater failover --host {host}` again");
         let reason = match (obstacle(record), culprit) {
+            (Some(obstacle), _) if record.owner.host == *host => {
+                explain_obstacle(cluster, host, record, &obstacle)
+                    + &loss_advice(cluster, entry, record)
+            }
             (Some(obstacle), _) => explain_obstacle(cluster, host, record, &obstacle),
             (None, None) if record.owner.host != *host && record.attachments.on(host).is_some() => {
                 format!("its guest on {host} has not been fenced. {again}")

@@ -212,6 +212,7 @@ pub fn status(cluster: &Cluster, leader: &str) -> Status {
             .filter(|host| cluster.is_up(host))
             .count() as u64,
         disks: cluster.catalog.names.len() as u64,
+        unserved_disks: super::unserved(cluster).len() as u64,
         standbys: cluster.catalog.index.protected.len() as u64,
         moves: cluster.catalog.index.moving.len() as u64,
         alerts: cluster.fleet.alerts.len() as u64,

@@ -74,6 +74,10 @@ pub(crate) enum DiskCommand {
         /// Only those with a standby, or only those without
         #[arg(long, value_name = "true|false", hide_possible_values = true)]
         standby: Option<bool>,
+        // It is a filter, so there is no gain to measure.
+        /// Only those that no copy serves now
+        #[arg(long)]
+        unserved: bool,
         /// Only those whose names start with this prefix
         #[arg(long)]
         prefix: Option<String>,
@@ -269,6 +273,7 @@ impl DiskCommand {
                 host,
                 vm,
                 standby,
+                unserved,
                 prefix,
             } => output.show(
                 &client
@@ -276,6 +281,7 @@ impl DiskCommand {
                         host,
                         vm,
                         standby,
+                        unserved: unserved.then_some(true),
                         prefix,
                     })
                     .await?,

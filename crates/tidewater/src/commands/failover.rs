@@ -1,24 +1,43 @@
-//! The `failover` command.
+//! The `failover` command. A rack's failover is one for each of its hosts, all at once.
 
 use std::time::Duration;
 
 use anyhow::ensure;
-use clap::Args;
-use tidewater_api::{Client, ClientError, Failover, FailoverState};
+use clap::{ArgGroup, Args};
+use futures_util::future::join_all;
+use tidewater_api::units::parse_duration;
+use tidewater_api::{
+    AcceptLoss, Client, ClientError, Failover, FailoverQuery, FailoverState, HostFilter,
+};
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep};
 
 use super::values::Patience;
 use crate::output::Output;
+use crate::present::RackFailover;
 
 /// The time between two polls. A failover takes a second or two, and its guests are down meanwhile.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Args)]
+#[command(group = ArgGroup::new("what").required(true))]
 pub(crate) struct FailOver {
     /// The host that has failed
+    #[arg(long, group = "what")]
+    host: Option<HostName>,
+    /// The rack whose hosts have all failed
+    #[arg(long, group = "what")]
+    rack: Option<String>,
+    // Off by default. Disks with asynchronous standbys then serve again under their own names. It is off because it gives up
+    // flushed writes. Turn it on when the host is dead, and will not be back in time. See journal/accepted-losses.md.
+    /// Let a standby take over if it has every write that is older than this. Power the host off first
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    accept_loss: Option<Duration>,
+    // Off by default, because the command then brings no disk back. There is no gain to measure. Turn it on before you accept
+    // a loss. See journal/accepted-losses.md.
+    /// Show what would happen and what each disk would lose, and change nothing. Exits 1 if a disk would be refused
     #[arg(long)]
-    host: HostName,
+    dry_run: bool,
     // Off by default. The exit code then covers the VMs too. There is no gain to measure. It is off because only
     // VMs that the libvirt service knows are started. Turn it on when the next step needs them running. See
     // journal/host-failover.md.
@@ -31,44 +50,92 @@ pub(crate) struct FailOver {
 
 impl FailOver {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
-        let ordered = client.start_failover(&self.host).await?;
-        let failover = self.follow(client, ordered).await?;
-        output.show(&failover)?;
-        let (host, count) = (&self.host, failover.refused.len());
-        let (promoted, fenced) = (failover.promoted.len(), failover.fenced.len());
+        let hosts = self.hosts(client).await?;
+        let ordered = join_all(hosts.iter().map(|host| self.order(client, host))).await;
+        let is_begun = !self.dry_run && ordered.iter().any(Result::is_ok);
+        let ordered = Result::from_iter(ordered).map_err(|error| match is_begun {
+            true => ClientError::Unknown(format!(
+                "only some of the hosts are being failed over: {error}"
+            )),
+            false => error,
+        })?;
+        let all = RackFailover::of(self.follow(client, ordered).await?);
+        let what = match &self.rack {
+            Some(rack) => output.show(&all).map(|()| format!("rack {rack}"))?,
+            None => output.show(&all.hosts[0]).map(|()| hosts[0].to_string())?,
+        };
+        let (count, promoted, fenced) = (all.refused.len(), all.promoted.len(), all.fenced.len());
+        ensure!(
+            count == 0 || !self.dry_run,
+            "{count} of the disks of {what} would be refused"
+        );
         let changed = format!("{promoted} of its disks have been promoted, and {fenced} fenced");
         ensure!(
             count == 0,
-            "{count} of the disks of {host} were refused. {changed}"
+            "{count} of the disks of {what} were refused. {changed}"
         );
-        let count = failover.vms.iter().filter(|vm| vm.error.is_some()).count();
+        let count = all.vms.iter().filter(|vm| vm.error.is_some()).count();
         ensure!(
             count == 0 || !self.wait,
-            "{count} of the VMs of {host} have not started. {changed}"
+            "{count} of the VMs of {what} have not started. {changed}"
         );
         Ok(())
     }
 
-    /// Polls the failover until it has got as far as the operator wants to wait.
+    async fn hosts(&self, client: &Client) -> Result<Vec<HostName>, ClientError> {
+        if let Some(host) = &self.host {
+            return Ok(vec![host.clone()]);
+        }
+        let filter = HostFilter {
+            rack: self.rack.clone(),
+        };
+        Ok(Vec::from_iter(
+            client.hosts(&filter).await?.into_iter().map(|it| it.name),
+        ))
+    }
+
+    async fn order(&self, client: &Client, host: &HostName) -> Result<Failover, ClientError> {
+        // Rounded down, so that no more is lost than was accepted.
+        match self.accept_loss.map(|time| time.as_secs()) {
+            loss_seconds if self.dry_run => {
+                client
+                    .plan_failover(host, &FailoverQuery { loss_seconds })
+                    .await
+            }
+            Some(loss_seconds) => client.accept_loss(host, &AcceptLoss { loss_seconds }).await,
+            None => client.start_failover(host).await,
+        }
+    }
+
+    /// Polls the failovers until they have got as far as the operator wants to wait.
     async fn follow(
         &self,
         client: &Client,
-        mut failover: Failover,
-    ) -> Result<Failover, ClientError> {
-        let mut answered_at = Instant::now();
-        let is_awaited = |state| match state {
+        mut all: Vec<Failover>,
+    ) -> Result<Vec<Failover>, ClientError> {
+        let is_awaited = |failover: &Failover| match failover.state {
             FailoverState::Promoting => true,
             FailoverState::Restarting => self.wait,
             FailoverState::Ended => false,
         };
-        while is_awaited(failover.state) {
-            if let Some(why) = &failover.blocked {
-                let why = format!("the failover goes on as soon as it can, but {why}");
+        let (mut answered_at, mut was_blocked) = (Instant::now(), all.len() == 1);
+        while all.iter().any(is_awaited) {
+            // One host's failover may wait for a disk that another's brings back. The answers are not of one instant, so only
+            // a second round shows that none of them can advance.
+            let reasons = all
+                .iter()
+                .filter(|it| is_awaited(it))
+                .map(|it| it.blocked.as_ref());
+            let reasons: Option<Vec<_>> = reasons.collect();
+            if let Some(reasons) = reasons.as_ref().filter(|_| was_blocked) {
+                let why = format!("the failover goes on as soon as it can, but {}", reasons[0]);
                 return Err(ClientError::Unknown(why));
             }
+            was_blocked = reasons.is_some() || all.len() == 1;
             sleep(POLL_INTERVAL).await;
-            match client.failover(&self.host).await {
-                Ok(latest) => (failover, answered_at) = (latest, Instant::now()),
+            match Result::from_iter(join_all(all.iter().map(|it| client.failover(&it.host))).await)
+            {
+                Ok(latest) => (all, answered_at) = (latest, Instant::now()),
                 Err(ClientError::Unknown(_))
                     if answered_at.elapsed() < self.patience.silence_timeout => {}
                 Err(error) if error.is_not_found() => {
@@ -79,6 +146,6 @@ impl FailOver {
                 Err(error) => return Err(ClientError::Unknown(error.to_string())),
             }
         }
-        Ok(failover)
+        Ok(all)
     }
 }

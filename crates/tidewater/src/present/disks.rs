@@ -74,6 +74,10 @@ impl ForPeople for Disk {
                 "Owner",
                 Some(format!("{}, at epoch {}", self.owner, self.epoch)),
             ),
+            (
+                "Unserved",
+                self.unserved.clone().filter(|_| self.waiting.is_none()),
+            ),
             ("Waiting", self.waiting.as_ref().map(waiting)),
             ("Filling", self.filling.as_ref().map(filling)),
             (
@@ -134,6 +138,7 @@ fn disk_state(disk: &Disk) -> &'static str {
     match (disk.moving, disk.serving) {
         _ if disk.waiting.is_some() => "waiting",
         _ if disk.filling.is_some() => "filling",
+        _ if disk.unserved.is_some() => "not serving",
         _ if !disk.failing_guests.is_empty() => "a guest gets errors",
         (Some(_), _) => "moving",
         (None, true) => "serving",

@@ -1,19 +1,69 @@
-//! The result of a host's failover.
+//! The result of the failover of a host or of a rack.
 
-use tidewater_api::Failover;
+use serde::Serialize;
+use tidewater_api::{Failover, Loss, RefusedDisk, RestartedVm};
+use tidewater_ownership::DiskName;
 
-use super::layout::{joined, or_dash};
+use super::layout::{joined, moment, or_dash};
 use crate::output::ForPeople;
+
+/// The failovers of several hosts. Each list joins those of the same name.
+#[derive(Debug, Serialize)]
+pub(crate) struct RackFailover {
+    pub promoted: Vec<DiskName>,
+    pub losses: Vec<Loss>,
+    pub refused: Vec<RefusedDisk>,
+    pub fenced: Vec<DiskName>,
+    pub vms: Vec<RestartedVm>,
+    pub hosts: Vec<Failover>,
+}
+
+impl RackFailover {
+    pub(crate) fn of(hosts: Vec<Failover>) -> Self {
+        Self {
+            promoted: hosts.iter().flat_map(|it| it.promoted.clone()).collect(),
+            losses: hosts.iter().flat_map(|it| it.losses.clone()).collect(),
+            refused: hosts.iter().flat_map(|it| it.refused.clone()).collect(),
+            fenced: hosts.iter().flat_map(|it| it.fenced.clone()).collect(),
+            vms: hosts.iter().flat_map(|it| it.vms.clone()).collect(),
+            hosts,
+        }
+    }
+}
+
+impl ForPeople for RackFailover {
+    fn for_people(&self) -> String {
+        let part =
+            |it: &Failover| format!("{}\n  {}", it.host, it.for_people().replace('\n', "\n  "));
+        Vec::from_iter(self.hosts.iter().map(part)).join("\n")
+    }
+}
 
 impl ForPeople for Failover {
     fn for_people(&self) -> String {
         let host = &self.host;
         let mut lines = Vec::new();
+        let [promoted, lost, fenced, refused] = match self.dry_run {
+            true => ["Would promote", "would lose", "Would fence", "Would refuse"],
+            false => ["Promoted", "has lost", "Fenced", "Refused"],
+        };
         if !self.promoted.is_empty() {
-            lines.push(format!("Promoted: {}.", joined(&self.promoted)));
+            lines.push(format!("{promoted}: {}.", joined(&self.promoted)));
+        }
+        for Loss {
+            disk,
+            loss_seconds,
+            point_taken_at,
+        } in &self.losses
+        {
+            let point = point_taken_at.map(|at| format!(", which are those after {}", moment(at)));
+            lines.push(format!(
+                "{disk} {lost} the writes of up to {loss_seconds} s{}.",
+                point.unwrap_or_default()
+            ));
         }
         if !self.fenced.is_empty() {
-            lines.push(format!("Fenced on {host}: {}.", joined(&self.fenced)));
+            lines.push(format!("{fenced} on {host}: {}.", joined(&self.fenced)));
         }
         for restarted in &self.vms {
             let (vm, host) = (&restarted.vm, or_dash(restarted.host.as_ref()));
@@ -23,8 +73,8 @@ impl ForPeople for Failover {
                 None => format!("{vm} is being started on {host}."),
             });
         }
-        for refused in &self.refused {
-            lines.push(format!("Refused {}: {}.", refused.disk, refused.reason));
+        for RefusedDisk { disk, reason } in &self.refused {
+            lines.push(format!("{refused} {disk}: {reason}."));
         }
         if lines.is_empty() {
             lines.push(format!("{host} owns no disk, and has no guest."));

@@ -18,6 +18,7 @@ mod vms;
 
 pub(crate) use self::rebalancings::step_subject;
 pub(crate) use certificates::ListedCertificate;
+pub(crate) use failover::RackFailover;
 pub(crate) use layout::{table, wrap};
 pub(crate) use moves::{evacuation_left, move_note, show_left};
 pub(crate) use rollouts::{host_note, rollout_left, rollout_tally};

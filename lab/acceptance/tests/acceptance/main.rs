@@ -59,6 +59,7 @@ mod in_sync;
 mod kept_copies;
 mod late_tries;
 mod leftovers;
+mod lost_racks;
 mod machines;
 mod mending;
 mod migration_scripts;

@@ -16,6 +16,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use imbl::OrdMap;
 use tidewater_api::{Disk, DiskFilter, Page, Paging};
+use tidewater_cluster::ApiError;
 use tidewater_ownership::{DiskName, DiskRecord, HostName, Role};
 use tidewater_policy::{checks, views};
 use utoipa_axum::routes;
@@ -39,8 +40,19 @@ async fn list_disks(
 ) -> Reply<Page<Disk>> {
     let range = after(&paging, |cursor| cursor.parse::<DiskName>().ok())?;
     controller.await_figures().await;
+    if filter.unserved.is_some() {
+        controller.await_hosts().await;
+    }
     let disks = controller.read_current(|cluster| {
         checks::check_disk_filter(cluster, &filter)?;
+        if filter.unserved.is_some() && !cluster.leading {
+            return Err(ApiError::unavailable(
+                "only a leader knows which disks are served",
+            ));
+        }
+        let unserved = filter
+            .unserved
+            .map(|wanted| (wanted, views::unserved(cluster)));
         let (catalog, mut few) = (cluster.catalog, OrdMap::new());
         let of_host = filter.host.iter().flat_map(|host| catalog.on_host(host));
         for record in of_host.chain(filter.vm.iter().flat_map(|vm| catalog.of_vm(vm))) {
@@ -60,7 +72,10 @@ async fn list_disks(
         let records = cluster
             .catalog
             .records(ids)
-            .filter(|record| matches(record, &filter));
+            .filter(|record| matches(record, &filter))
+            .filter(|it| {
+                (unserved.as_ref()).is_none_or(|(wanted, all)| all.contains(&it.id) == *wanted)
+            });
         Ok(page(
             &paging,
             records.map(|record| views::disk(cluster, record)),

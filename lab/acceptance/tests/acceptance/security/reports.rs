@@ -85,6 +85,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         may_be_incomplete: false,
         is_retiring: false,
         is_on_probation: false,
+        is_owner_silent: false,
         fault_kind: None,
         unreadable_blocks: Vec::new(),
         uncompared: Vec::new(),
