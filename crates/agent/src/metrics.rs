@@ -53,7 +53,7 @@ async fn answer(
     let connection = host.context.security.accept(connection).await?;
     let may_look = connection
         .peer()
-        .is_none_or(|peer| matches!(peer.role, Role::Viewer | Role::Operator));
+        .is_none_or(|peer| matches!(peer.role, Role::Viewer | Role::Maintainer | Role::Operator));
     let respond = |request: Request<Incoming>| {
         let mut response = Response::new(String::new());
         if !may_look {

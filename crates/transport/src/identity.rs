@@ -42,12 +42,14 @@ pub enum Role {
     Nova,
     /// The service that tells the controllers about Nova, and asks Nova for their migrations.
     Bridge,
+    /// A person or program that may empty and patch hosts, and fail them over, but can neither read nor destroy data.
+    Maintainer,
 }
 
 /// The text that was given is not the name of a [`Role`].
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "{0:?} is not a role: use controller, host, libvirt, operator, viewer, guest, cinder, nova or bridge"
+    "{0:?} is not a role: use controller, host, libvirt, operator, maintainer, viewer, guest, cinder, nova or bridge"
 )]
 pub struct UnknownRole(String);
 
@@ -123,7 +125,7 @@ impl fmt::Display for Serial {
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Controller,
         Self::Host,
         Self::Operator,
@@ -133,6 +135,7 @@ impl Role {
         Self::Cinder,
         Self::Nova,
         Self::Bridge,
+        Self::Maintainer,
     ];
 
     /// Returns the role as it is spelled in a certificate and on the command line.
@@ -147,6 +150,7 @@ impl Role {
             Self::Cinder => "cinder",
             Self::Nova => "nova",
             Self::Bridge => "bridge",
+            Self::Maintainer => "maintainer",
         }
     }
 }

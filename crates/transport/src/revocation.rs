@@ -45,11 +45,13 @@ impl Bar {
 
 /// The role and the name of the [`Revocation`] that is about the holder with this `role` and `name`.
 ///
-/// Every controller and agent must be able to read every revocation, and some builds of version 10 do not know
-/// OpenStack's roles. So those are filed as guests, under names that no disk can have.
+/// Every controller and agent must be able to read every revocation, and earlier builds do not know
+/// the later roles. So those are filed as guests, under names that no disk can have.
 pub fn filed_under(role: Role, name: &str) -> (Role, Cow<'_, str>) {
     match role {
-        Role::Cinder | Role::Nova | Role::Bridge => (Role::Guest, format!("{role}:{name}").into()),
+        Role::Cinder | Role::Nova | Role::Bridge | Role::Maintainer => {
+            (Role::Guest, format!("{role}:{name}").into())
+        }
         _ => (role, name.into()),
     }
 }

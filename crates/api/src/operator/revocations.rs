@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Revoke {
-    /// `controller`, `host`, `libvirt`, `operator`, `viewer` or `guest`.
+    /// `controller`, `host`, `libvirt`, `operator`, `maintainer`, `viewer` or `guest`.
     #[schema(value_type = String)]
     pub role: Role,
     /// The name in the certificates.

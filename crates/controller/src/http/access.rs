@@ -100,10 +100,51 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> boo
         (_, ["v1", "cinder", ..]) => role == Role::Cinder,
         (Role::Operator | Role::Controller, _) => true,
         (Role::Cinder | Role::Nova, path) => openstack::allows(role, name, method, path),
+        // A client reads the mark before each POST.
+        (Role::Viewer | Role::Maintainer, ["v1", "registry", "mark"]) => method == Method::GET,
         (_, ["v1", "registry", ..]) => false,
+        (Role::Maintainer, path) => method == Method::GET || is_maintenance(method, path),
         (Role::Viewer, _)
         | (Role::Host | Role::Libvirt | Role::Bridge, ["healthz"])
         | (Role::Host, ["v1", "disks", _, "location"]) => method == Method::GET,
         (Role::Host | Role::Libvirt | Role::Bridge, _) => false,
     }
+}
+
+/// Whether a change only moves disks or steers a patch. None of these reads a disk, deletes one, or accepts a loss.
+fn is_maintenance(method: &Method, path: &[&str]) -> bool {
+    matches!(
+        (method.as_str(), path),
+        ("POST", ["v1", "evacuations" | "rollouts" | "moves", ..])
+            | ("PUT", ["v1", "moves", _, "limit"])
+            | ("POST" | "DELETE", ["v1", "rebalancings"])
+            | (
+                "POST",
+                ["v1", "hosts", _, "cordon" | "uncordon" | "cordon-drive"]
+            )
+            | ("POST", ["v1", "vms", _, "move"])
+            | ("POST", ["v1", "disks", _, "standby", "promote"])
+            | ("POST", ["v1", "failovers", _])
+    )
+}
+
+/// Whether a request that [`allows`] refuses is let through after all, if its body asks for a [dry run](is_dry_run).
+pub(super) fn allows_dry_run(role: Role, method: &Method, path: &str) -> bool {
+    role == Role::Viewer
+        && method == Method::POST
+        && matches!(
+            segments(path)[..],
+            ["v1", "evacuations" | "rollouts" | "rebalancings"]
+        )
+}
+
+/// Whether `body` asks for a dry run. If it gives that field twice, it does not.
+pub(super) fn is_dry_run(body: &[u8]) -> bool {
+    #[derive(serde::Deserialize)]
+    struct Order {
+        dry_run: bool,
+    }
+    // A struct can also be read from a list, in which the handler would find other fields at the same places.
+    body.trim_ascii_start().starts_with(b"{")
+        && serde_json::from_slice(body).is_ok_and(|it: Order| it.dry_run)
 }

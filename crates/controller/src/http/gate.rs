@@ -65,7 +65,10 @@ pub(super) async fn admit(
     let (mut parts, body) = request.into_parts();
     let mut caller = authorize(&parts)?;
     super::upgrades::note_old_agent(&controller, &parts)?;
-    let is_change = access::is_operator_change(&parts.method, parts.uri.path());
+    let (method, path) = (&parts.method, parts.uri.path());
+    let may_only_plan = (caller.certificate.as_ref())
+        .is_some_and(|it| !access::allows(it.role, &it.name, method, path));
+    let is_change = access::is_operator_change(method, path) && !may_only_plan;
     // A refusal promises that no try took effect. One that comes before the stored result is read cannot.
     let early = |refusal: ApiError, caller: &Caller| match is_change && caller.is_retry {
         true => ApiError::unavailable(refusal),
@@ -82,6 +85,12 @@ pub(super) async fn admit(
         );
         return Err(early(ApiError::invalid(why), &caller));
     };
+    if may_only_plan && !access::is_dry_run(&body) {
+        let name = &caller.name;
+        return Err(ApiError::forbidden(format!(
+            "{name} may not {method} {path}, except as a dry run. Use a certificate with another role"
+        )));
+    }
 
     let body = match access::is_daemons_word(parts.uri.path()) {
         true => plain_text::flatten(body),
@@ -374,7 +383,9 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
                 }
                 None => (peer.role, peer.name.as_str()),
             };
-            if !access::allows(role, name, method, path) {
+            if !access::allows(role, name, method, path)
+                && !access::allows_dry_run(role, method, path)
+            {
                 tracing::warn!(by = format!("{role} {name}"), %method, path, "refused");
                 return Err(ApiError::forbidden(format!(
                     "{role} {name} may not {method} {path}. Use a certificate with another role"

@@ -342,6 +342,11 @@ fn knows(catalog: &Catalog, role: Role, name: &str) -> bool {
         Role::Guest => name
             .parse::<DiskName>()
             .is_ok_and(|disk| catalog.names.contains_key(&disk)),
-        Role::Controller | Role::Operator | Role::Viewer | Role::Cinder | Role::Bridge => false,
+        Role::Controller
+        | Role::Operator
+        | Role::Maintainer
+        | Role::Viewer
+        | Role::Cinder
+        | Role::Bridge => false,
     }
 }

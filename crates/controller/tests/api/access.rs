@@ -12,7 +12,7 @@ use crate::agent::{Agent, claim};
 use crate::cluster::{Cluster, Kind, assert_refused, name, patiently, proof, until};
 use crate::upgrades::edit_entry;
 
-fn issue(directory: &Path, role: Role, holder: &str) -> Security {
+pub(crate) fn issue(directory: &Path, role: Role, holder: &str) -> Security {
     let out = directory.join(format!("{role}-{holder}-{}", fastrand::u32(..)));
     authority::issue(
         &directory.join("ca"),
@@ -26,7 +26,7 @@ fn issue(directory: &Path, role: Role, holder: &str) -> Security {
     Security::load(out).unwrap()
 }
 
-async fn start(directory: &Path) -> Cluster {
+pub(crate) async fn start(directory: &Path) -> Cluster {
     authority::init(&directory.join("ca")).unwrap();
     let mut cluster =
         Cluster::without_hosts(Kind::Etcd, issue(directory, Role::Controller, "one")).await;

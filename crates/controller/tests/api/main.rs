@@ -55,6 +55,7 @@ mod reminders;
 mod replaced_hosts;
 mod requests;
 mod restores;
+mod roles;
 mod rollouts;
 mod room;
 mod slow_machines;
