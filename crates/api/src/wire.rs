@@ -37,6 +37,7 @@ pub fn is_dashboard_change(path: &str) -> bool {
         segments[..],
         ["", "v1", "evacuations"]
             | ["", "v1", "rollouts", _, "pause" | "resume"]
+            | ["", "v1", "hosts", _, "uncordon"]
             | [
                 "",
                 "v1",

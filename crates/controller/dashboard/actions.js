@@ -14,8 +14,8 @@ export async function refreshHolder() {
   const { role, name } = await get("whoami");
   // Without TLS there are no roles, and only `tidewater dashboard --allow-changes` passes a change on.
   const before = mayChange;
-  mayChange = role === "operator" || (role === null && key !== null);
-  show("holder", mayChange ? `operator ${name ?? ""}` : "read-only");
+  mayChange = role === "operator" || role === "maintainer" || (role === null && key !== null);
+  show("holder", mayChange ? `${role ?? "operator"} ${name ?? ""}` : "read-only");
   if (mayChange !== before) refreshPage();
 }
 
@@ -57,7 +57,7 @@ async function evacuate(scope, title) {
     el("p", `It migrates ${count(plan.vms_left?.length ?? 0, "VM")}. A VM that Tidewater's libvirt service does not manage keeps running where it is.`),
     plan.blocked.slice(0, BLOCKED_SHOWN).map(({ disk, reason }) => el("p.warn", `${disk}: `, prose(reason))),
     plan.blocked.length > BLOCKED_SHOWN && el("p.warn", `In all, ${count(plan.blocked.length, "disk")} cannot move now.`),
-    el("p.muted", "Preparing only copies ahead. It hands nothing over until you start it."),
+    el("p.muted", "Evacuating cordons the hosts until you uncordon them. Preparing only copies ahead. It hands nothing over until you start it."),
   ];
   const choice = await ask(title, message, ["Prepare", "Evacuate"]);
   if (!choice) return;
@@ -66,6 +66,20 @@ async function evacuate(scope, title) {
   if (choice === "Prepare" && !ordered.is_preparing) {
     await ask("Nothing was prepared", el("p.warn", "An evacuation is already running, and it hands the disks over."));
   }
+}
+
+/** The commands of a rollout end when it halts, so it may have nobody left to work for it. */
+async function resumeRollout(id) {
+  const path = `rollouts/${encodeURIComponent(id)}`;
+  const { state, options, safeguards } = await get(path, { brief: true }).catch(harmless);
+  const flags = [options.exec && "--exec CMD", safeguards.check && "--check CMD", safeguards.migrate && "--migrate CMD"].filter(Boolean);
+  const work = `\`tidewater rollout work ${id} ${flags.join(" ")}\``;
+  const message = !flags.length
+    ? "More hosts will be emptied and patched."
+    : state === "halted"
+      ? `More hosts will be emptied. But its workers have exited, so it then waits until you run ${work}.`
+      : `More hosts will be emptied, and patched if its worker still runs. Otherwise run ${work}.`;
+  if (await ask(`Resume rollout ${id}?`, el("p", prose(message)), ["Resume"])) await post(`${path}/resume`);
 }
 
 const direct = (id, verb) => post(`evacuations/${encodeURIComponent(id)}/${verb}`);
@@ -80,16 +94,20 @@ const ACTIONS = {
   pause: (id) => direct(id, "pause"),
   resume: (id) => direct(id, "resume"),
   "pause-rollout": (id) => post(`rollouts/${encodeURIComponent(id)}/pause`),
-  "resume-rollout": async (id) => {
-    if (await ask(`Resume rollout ${id}?`, el("p", "More hosts will be emptied and patched."), ["Resume"])) await post(`rollouts/${encodeURIComponent(id)}/resume`);
+  "resume-rollout": resumeRollout,
+  uncordon: async (host) => {
+    const warning = el("p", "It takes new disks again. What has left it stays where it is.");
+    if (await ask(`Uncordon ${host}?`, warning, ["Uncordon"])) await post(`hosts/${encodeURIComponent(host)}/uncordon`);
   },
   start: confirming("start", "Start the evacuation", "The hosts are cordoned, and their disks and VMs are handed over."),
-  cancel: confirming("cancel", "Cancel the evacuation", "Its unfinished moves are aborted. What has already moved stays where it is."),
+  cancel: confirming("cancel", "Cancel the evacuation", "Its unfinished moves are aborted. What has already moved stays where it is, and its hosts stay cordoned until you uncordon them on their pages."),
 };
 
 let isActing = false;
 
-document.addEventListener("click", async ({ target }) => {
+document.addEventListener("click", async ({ target, detail }) => {
+  // The second click of a double click would hit whatever has taken the first button's place.
+  if (detail > 1) return;
   const { choice, action, subject, name } = target.dataset;
   if (choice !== undefined) dialog.close(choice);
   if (!action || isActing) return;

@@ -2,7 +2,7 @@
 
 import { button } from "./actions.js";
 import { SPACE_COLUMNS, spaceCells } from "./capacity.js";
-import { diskState, guestsOf, promotable, whyWaiting } from "./disks.js";
+import { diskState, guestsOf, promotable, whyUnserved } from "./disks.js";
 import { badge, el, empty, fact, hostLink, picked, prose, show, table, vmLink } from "./dom.js";
 import { find } from "./feeds.js";
 import { duration, labels, moment, number, rate, size } from "./format.js";
@@ -19,7 +19,7 @@ export async function refreshHost() {
   const drive = (drive) => el("tr", el("td", drive.path), spaceCells([drive]), el("td.text", drive.cordoned && el("span.warn", "cordoned "), drive.problem && el("span.bad", prose(drive.problem))));
   show(
     "host",
-    title(host.name, hostState(host), el("span.end", button("Evacuate…", "evacuate-host", host.name))),
+    title(host.name, hostState(host), el("span.end", host.cordoned && [button("Uncordon…", "uncordon", host.name), " "], button("Evacuate…", "evacuate-host", host.name))),
     el(
       "dl.facts",
       fact("Rack", host.rack),
@@ -37,8 +37,9 @@ export async function refreshHost() {
       fact("Version", number(host.protocol_version)),
     ),
     table(["Drive", ...SPACE_COLUMNS, ""], drives.map(drive)),
-    part(host.safe_to_power_off ? "Safe to power off" : "Not safe to power off, because"),
-    host.unsafe_reasons?.map((reason) => el("p.muted", prose(reason))),
+    host.is_off_on_purpose && !host.unsafe_reasons?.some((reason) => reason.includes("patch"))
+      ? part("It was empty when it went off, and nothing waits for it")
+      : [part(host.safe_to_power_off ? "Safe to power off" : "Not safe to power off, because"), host.unsafe_reasons?.map((reason) => el("p.muted", prose(reason)))],
   );
 }
 
@@ -52,7 +53,7 @@ export async function refreshDisk() {
   show(
     "disk",
     title(disk.name, diskState(disk)),
-    [whyWaiting(disk), filling?.error, standby?.error].filter(Boolean).map((problem) => el("p.banner", prose(problem))),
+    [whyUnserved(disk), filling?.error, standby?.error].filter(Boolean).map((problem) => el("p.banner", prose(problem))),
     el(
       "dl.facts",
       fact("VM", disk.vm && vmLink(disk.vm)),

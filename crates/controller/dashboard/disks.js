@@ -1,20 +1,22 @@
 // One page of disks. The controller does the filtering.
 
-import { badge, diskLink, el, empty, heading, hostLink, pager, picked, show, table, vmLink } from "./dom.js";
+import { badge, diskLink, el, empty, heading, hostLink, pager, picked, searched, show, table, vmLink } from "./dom.js";
 import { get } from "./feeds.js";
 import { rate, size } from "./format.js";
 
 const DISKS_SHOWN = 50;
+export const UNSERVED = "#page=disks&unserved=1";
 const COLUMNS = ["Name", "VM", "Owner", "State", "Guests", "Standby", "Promotable", ">Size", ">Allocated", ">Writing"];
 
 export async function refreshDisks() {
-  const filter = { prefix: picked("disk"), host: picked("host") };
+  const filter = { ...searched(), host: picked("host"), unserved: Boolean(picked("unserved")) };
   const { items, next } = await get("disks", { ...filter, after: picked("disks-after"), limit: DISKS_SHOWN });
-  const nothing = filter.prefix || filter.host ? "No disk matches." : "There are no disks yet. Make one with `tidewater disk create`.";
+  const nothing = filter.prefix || filter.host || filter.unserved ? "No disk matches." : "There are no disks yet. Make one with `tidewater disk create`.";
+  const other = !filter.host && (filter.unserved ? el("a", { href: "#page=disks" }, "All disks") : el("a", { href: UNSERVED }, "Only the unserved"));
   show(
     "disks",
-    heading(filter.host ? "Disks with a copy here" : "Disks", pager("disks-after", next)),
-    items.length ? table(COLUMNS, items.map(row)) : empty(nothing),
+    heading(filter.host ? "Disks with a copy here" : filter.unserved ? "Disks that no copy serves" : "Disks", other, pager("disks-after", next)),
+    items.length ? table(COLUMNS, items.map((disk) => row(disk, filter.host))) : empty(nothing),
   );
 }
 
@@ -33,18 +35,21 @@ export function diskState(disk) {
   return [state, disk.waiting && badge("waiting", "bad"), disk.copies.some((copy) => copy.problem) && badge("has a problem", "bad")];
 }
 
-export const whyWaiting = ({ waiting }) => waiting && `It waits, because ${waiting.reason}. To end the wait, run: ${waiting.command}`;
+export const whyUnserved = ({ waiting, unserved }) =>
+  waiting ? `It waits, because ${waiting.reason}. To end the wait, run: ${waiting.command}` : unserved && `No copy serves it, because ${unserved}.`;
 
 export const promotable = (standby) => (standby.can_promote ? "yes" : `no: ${standby.promotion_obstacle}`);
 
-function row(disk) {
+/** On the page of a `host` that does not own the disk, the state is that of the copy there. */
+function row(disk, host) {
+  const copy = host !== disk.owner && disk.copies.find((it) => it.host === host);
   const problems = disk.copies.filter((copy) => copy.problem).map((copy) => `${copy.host}: ${copy.problem}`);
   return el(
     "tr",
     el("td.name", diskLink(disk.name)),
     el("td.name", disk.vm && vmLink(disk.vm)),
     el("td.name", hostLink(disk.owner)),
-    el("td", { title: [whyWaiting(disk), ...problems].filter(Boolean).join("\n") }, diskState(disk)),
+    el("td", { title: [whyUnserved(disk), ...problems].filter(Boolean).join("\n") }, copy ? badge(`${copy.role} copy`, copy.problem ? "bad" : "") : diskState(disk)),
     el("td", guestsOf(disk).map(([host, rights]) => [host, " ", rights])),
     el("td.name", disk.standby ? `${disk.standby.host}, ${disk.standby.state}` : el("span.muted", "none")),
     el("td.text", disk.standby && promotable(disk.standby)),

@@ -57,7 +57,7 @@ export function table(titles, rows) {
 
 /** A bar that is `share` full, from 0 to 1, with any further marks over it. */
 export function bar(share, tone = "", ...marks) {
-  const width = `${(100 * Math.min(share || 0, 1)).toFixed(1)}%`;
+  const width = `${(100 * Math.min(Math.max(share || 0, 0), 1)).toFixed(1)}%`;
   return el(`svg.bar.${tone}`, el("rect.fill", { width, height: "100%" }), marks);
 }
 
@@ -72,8 +72,13 @@ export function picking(name, value) {
   return `#${choices.size ? choices : "all"}`;
 }
 
+export const PAGES = { overview: "Overview", vms: "VMs", disks: "Disks", capacity: "Capacity", rollouts: "Rollouts", evacuations: "Evacuations", events: "Events" };
+
+/** The query for the names that the search box selects. */
+export const searched = () => ({ prefix: picked("disk").trim(), any_case: Boolean(picked("disk")) });
+
 /** The name of the page that the address selects. Each section lists the pages that it is part of. */
-export const page = () => (picked("open") ? "disk" : picked("host") ? "host" : picked("page") || "overview");
+export const page = () => (picked("open") ? "disk" : picked("host") ? "host" : Object.hasOwn(PAGES, picked("page")) ? picked("page") : "overview");
 
 export const isOnPage = (section) => section.dataset.pages?.split(" ").includes(page()) ?? true;
 

@@ -5,10 +5,10 @@ import { get } from "./feeds.js";
 import { count, size } from "./format.js";
 
 const CARDS_MAX = 48;
-const STATES = { good: "up", accent: "receiving", warn: "cordoned", idle: "safe to power off", bad: "down" };
+const STATES = { good: "up", accent: "receiving", warn: "cordoned", idle: "safe to power off", violet: "off on purpose", bad: "down" };
 
 function toneOf(host) {
-  if (!host.up) return "bad";
+  if (!host.up) return host.is_off_on_purpose ? "violet" : "bad";
   if (host.cordoned) return host.safe_to_power_off ? "idle" : "warn";
   return host.incoming ? "accent" : "good";
 }
@@ -52,5 +52,5 @@ function hostCard(host, isSquare) {
   };
   return isSquare
     ? el(`a.square.${tone}`, attributes)
-    : el("a.host", attributes, el(`span.dot.${tone}`, host.name), el("small", tone === "bad" || tone === "idle" ? STATES[tone] : holds));
+    : el("a.host", attributes, el(`span.dot.${tone}`, host.name), el("small", !host.up || tone === "idle" ? STATES[tone] : holds));
 }

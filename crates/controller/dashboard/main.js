@@ -6,7 +6,7 @@ import { refreshHolder } from "./actions.js";
 import { refreshCapacity } from "./capacity.js";
 import { refreshDisk, refreshHost } from "./details.js";
 import { refreshDisks } from "./disks.js";
-import { el, isOnPage, page, picked, show } from "./dom.js";
+import { el, isOnPage, page, PAGES, picked, show } from "./dom.js";
 import { refreshEvacuations } from "./evacuations.js";
 import { refreshEvents } from "./events.js";
 import { feed } from "./feeds.js";
@@ -17,12 +17,10 @@ import { refreshAlerts, refreshStandbys, refreshStatus } from "./overview.js";
 import { refreshRollouts, refreshTimeline } from "./rollouts.js";
 import { refreshVms } from "./vms.js";
 
-const PAGES = { overview: "Overview", vms: "VMs", disks: "Disks", capacity: "Capacity", rollouts: "Rollouts", evacuations: "Evacuations", events: "Events" };
-
 const search = document.getElementById("search");
 search.addEventListener("input", () => {
-  // A search starts at the first page of a list. The pages that have no list give way to that of disks.
-  const place = page() === "host" ? { host: picked("host") } : { page: ["disk", "capacity", "rollouts"].includes(page()) ? "disks" : page() };
+  // A search starts at the first page of a list. The pages that have none in sight give way to that of disks.
+  const place = page() === "host" ? { host: picked("host") } : { page: ["vms", "events"].includes(page()) ? page() : "disks", ...(picked("unserved") && { unserved: 1 }) };
   location.replace(`#${new URLSearchParams({ ...place, disk: search.value })}`);
 });
 

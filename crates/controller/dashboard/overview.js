@@ -1,6 +1,7 @@
 // What an operator looks at first: totals, alerts and lag.
 
-import { badge, bar, diskLink, el, empty, heading, picked, prose, show, table } from "./dom.js";
+import { UNSERVED } from "./disks.js";
+import { badge, bar, diskLink, el, empty, heading, hostLink, picked, prose, show, table } from "./dom.js";
 import { get } from "./feeds.js";
 import { duration, number, secondsBetween, size } from "./format.js";
 
@@ -14,8 +15,9 @@ export async function refreshStatus() {
   const figure = (label, value, tone = "") => el("div", el("dt", label), el(`dd.${tone}`, value));
   show(
     "status",
-    figure("Hosts up", `${number(status.hosts_up)} of ${number(status.hosts)}`, status.hosts_up < status.hosts ? "bad" : ""),
+    figure("Hosts up", `${number(status.hosts_up)} of ${number(status.hosts)}`, status.hosts_up + status.hosts_off < status.hosts ? "bad" : ""),
     figure("Disks", number(status.disks)),
+    status.unserved_disks > 0 && figure("Unserved disks", el("a.bad", { href: UNSERVED }, number(status.unserved_disks))),
     figure("Moves under way", number(status.moves)),
     figure("Standbys", number(status.standbys)),
     figure("Alerts", number(status.alerts), status.alerts ? "bad" : ""),
@@ -29,10 +31,11 @@ export async function refreshAlerts() {
   const kinds = Map.groupBy((await get("alerts")).filter(isRelevant), (alert) => alert.kind);
   const rows = [...kinds].map(([kind, alerts]) => {
     const label = () => el("td", badge(kind, DATA_AT_RISK.test(kind) ? "bad" : "warn"));
-    const row = (text, since) => el("tr", label(), el("td.text", prose(text)), el("td.number.muted", since));
+    const row = (text, since, { disk, host } = {}) =>
+      el("tr", label(), el("td.name", disk && diskLink(disk)), el("td.name", host && hostLink(host)), el("td.text", prose(text)), el("td.number.muted", since));
     const more = alerts.length - ALERTS_PER_KIND;
     return [
-      alerts.slice(0, ALERTS_PER_KIND).map((alert) => row(alert.message, `for ${duration(secondsBetween(alert.since))}`)),
+      alerts.slice(0, ALERTS_PER_KIND).map((alert) => row(alert.message, `for ${duration(secondsBetween(alert.since))}`, alert)),
       more > 0 && row(`And ${number(more)} more, which \`tidewater alerts\` lists.`),
     ];
   });

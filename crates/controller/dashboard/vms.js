@@ -1,6 +1,6 @@
 // One page of VMs. The controller does the filtering.
 
-import { badge, diskLink, el, empty, heading, hostLink, pager, picked, prose, separated, show, table } from "./dom.js";
+import { badge, diskLink, el, empty, heading, hostLink, pager, picked, prose, searched, separated, show, table } from "./dom.js";
 import { get } from "./feeds.js";
 import { labels, size } from "./format.js";
 
@@ -8,7 +8,7 @@ const VMS_SHOWN = 50;
 const TONES = { running: "good", migrating: "accent", restarting: "warn", paused: "warn", unknown: "bad" };
 
 export async function refreshVms() {
-  const filter = { prefix: picked("disk"), host: picked("host") };
+  const filter = { ...searched(), host: picked("host") };
   const { items, next } = await get("vms", { ...filter, after: picked("vms-after"), limit: VMS_SHOWN });
   const nothing = filter.prefix ? "No VM matches." : filter.host ? "No VM is on this host." : "There are no VMs yet. `tidewater vm adopt` takes one over from libvirt.";
   show(

@@ -332,6 +332,8 @@ pub struct DiskFilter {
     pub unserved: Option<bool>,
     /// Only names that start with this.
     pub prefix: Option<String>,
+    /// Whether `prefix` matches capital and small letters alike.
+    pub any_case: Option<bool>,
 }
 
 /// A request to make a disk of zeroes, or a copy of another disk.

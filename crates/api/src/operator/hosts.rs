@@ -29,6 +29,9 @@ pub struct Host {
     pub booted_at: Option<Timestamp>,
     /// Whether it has reported in the last 5 seconds.
     pub up: bool,
+    /// Whether it is down because it was emptied and powered off, or is being patched.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_off_on_purpose: bool,
     /// The version that the agent last reported.
     #[schema(value_type = u32)]
     pub protocol_version: Version,

@@ -63,6 +63,14 @@ pub struct Paging {
     pub limit: Option<usize>,
 }
 
+/// Whether `name` passes a filter's `prefix` and `any_case`.
+pub fn has_prefix(name: &str, prefix: Option<&String>, any_case: Option<bool>) -> bool {
+    prefix.is_none_or(|prefix| match any_case {
+        Some(true) => (name.get(..prefix.len())).is_some_and(|it| it.eq_ignore_ascii_case(prefix)),
+        _ => name.starts_with(prefix),
+    })
+}
+
 /// Shows a value by the name that it has in JSON.
 macro_rules! display_as_json {
     ($($name:ident),+) => {$(

@@ -264,6 +264,8 @@ pub struct EventFilter {
     pub host: Option<HostName>,
     /// Only events whose disk or VM has a name that starts with this.
     pub prefix: Option<String>,
+    /// Whether `prefix` matches capital and small letters alike.
+    pub any_case: Option<bool>,
     /// Only events from before this time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<String>, format = DateTime)]
@@ -304,6 +306,9 @@ pub struct Status {
     pub hosts: u64,
     /// How many hosts are up.
     pub hosts_up: u64,
+    /// How many of the others are off on purpose.
+    #[serde(default)]
+    pub hosts_off: u64,
     /// How many disks there are.
     pub disks: u64,
     /// How many of them no copy serves now.

@@ -153,4 +153,6 @@ pub struct VmFilter {
     pub host: Option<HostName>,
     /// Only names that start with this.
     pub prefix: Option<String>,
+    /// Whether `prefix` matches capital and small letters alike.
+    pub any_case: Option<bool>,
 }

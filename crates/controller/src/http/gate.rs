@@ -363,7 +363,7 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         && !(peer.is_some() && is_from_dashboard(parts))
     {
         return Err(ApiError::forbidden(
-            "a web page may only direct evacuations, and only this controller's own page, under TLS. Use the command line",
+            "a web page may only direct evacuations and rollouts, and only this controller's own page, under TLS. Use the command line",
         ));
     }
     let mut certificate = peer.cloned();

@@ -270,9 +270,7 @@ async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
 
         let browser = watch(&cluster).await;
         browser.see("#status", "40,001").await;
-        browser
-            .see("#alerts", "more, which tidewater alerts lists")
-            .await;
+        browser.see("#alerts", "hosts silent").await;
         browser.see("#alerts", "each of 40000 disks").await;
         browser.see("#standbys", "disk-").await;
         browser.see("#hosts", "rack-49").await;
@@ -283,6 +281,9 @@ async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
         browser.type_into("#search", "disk-3999").await;
         browser.see("#disks", "disk-39999").await;
         // A host's page has all its disks, whatever was searched for before.
+        browser
+            .evaluate("void (location.hash = '#disk=disk-3999')")
+            .await;
         browser.click("#hosts a[href$='host=host-1995']").await;
         browser.see("#disks", "disk-01995").await;
         browser.type_into("#search", "disk-3999").await;

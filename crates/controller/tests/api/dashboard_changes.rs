@@ -11,6 +11,7 @@ use tidewater_transport::{Role, Security, authority};
 use crate::agent::Agent;
 use crate::browser::{Browser, HOST};
 use crate::cluster::{Cluster, Kind, name, patiently, until};
+use crate::rollouts::host_in;
 
 /// A cluster under TLS, with a disk on `ash` whose moves never finish.
 struct Site {
@@ -97,6 +98,12 @@ async fn an_operator_starts_pauses_and_cancels_an_evacuation_and_can_change_noth
         browser.see("#evacuations", "running").await;
 
         browser.click("[data-action=pause]").await;
+        browser
+            .see("#evacuations", "Those that have begun still finish")
+            .await;
+        let second_click = "void document.querySelector('[data-action=resume]').dispatchEvent(
+            new MouseEvent('click', { bubbles: true, detail: 2 }))";
+        browser.evaluate(second_click).await;
         browser.see("#evacuations", "paused").await;
         assert_eq!(site.states().await, [EvacuationState::Paused]);
         browser.screenshot("paused").await;
@@ -104,9 +111,16 @@ async fn an_operator_starts_pauses_and_cancels_an_evacuation_and_can_change_noth
         browser.see("#evacuations", "running").await;
 
         browser.click("[data-action=cancel]").await;
+        browser.see("dialog[open]", "stay cordoned").await;
         browser.click("dialog[open] button.accent").await;
-        browser.see("#evacuations", "cancelled").await;
+        browser.see("#evacuations", "0 disks had moved").await;
         assert_eq!(site.states().await, [EvacuationState::Cancelled]);
+        browser
+            .see("#events", "by operator olga: evacuations (hosts: ash), as ")
+            .await;
+        browser.click("[data-action=uncordon]").await;
+        browser.click("[data-choice=Uncordon]").await;
+        until(async || (!site.cluster.host("ash").await.cordoned).then_some(())).await;
         assert_eq!(browser.complaints().await, json!([]));
         assert_eq!(post_from_page(&browser, "/v1/hosts/ash/cordon").await, 403);
     })
@@ -140,6 +154,75 @@ async fn the_dialog_of_an_evacuation_promises_only_what_is_so() {
         browser.click("[data-action=evacuate-host]").await;
         let said = browser.see("dialog[open]", "Nothing was done").await;
         assert!(!said.contains("may still take effect"), "{said}");
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_maintainer_follows_a_rollouts_waves_and_pauses_it() {
+    patiently(async {
+        let site = Site::start().await;
+        let (cluster, client) = (&site.cluster, &site.cluster.client);
+        let request = StartRollout {
+            all: true,
+            options: RolloutOptions {
+                exec: true,
+                ..Default::default()
+            },
+            safeguards: Safeguards {
+                soak_seconds: Some(3600.0),
+                ..Default::default()
+            },
+            ..Default::default()
+        };
+        let id = client.start_rollout(&request).await.unwrap().id;
+        let canary = host_in(cluster, &id, RolloutHostState::Ready).await.name;
+        let finish = async |failure: Option<&str>| {
+            let (failure, worker) = (failure.map(str::to_owned), None);
+            client
+                .finish_host(&id, &canary, &FinishHost { failure, worker })
+                .await
+                .unwrap()
+        };
+        finish(None).await;
+        let browser = site.browse_as(Role::Maintainer).await;
+        browser.click("a[href$=rollouts]").await;
+        browser
+            .see(
+                ".phases [aria-current=true]",
+                "Wave 1: 1 of 1 done, 1 soaking",
+            )
+            .await;
+        browser.see("#timeline", "soaks until").await;
+        browser.click("[data-action=pause-rollout]").await;
+        browser.see("#rollouts", "paused").await;
+        browser.screenshot("waves").await;
+
+        finish(Some("Its output ended with: dpkg was interrupted")).await;
+        browser
+            .see("#timeline .failure", "dpkg was interrupted")
+            .await;
+        browser.click("[data-action=resume-rollout]").await;
+        browser
+            .see(
+                "dialog[open]",
+                &format!("until you run tidewater rollout work {id} --exec CMD"),
+            )
+            .await;
+        browser.click("[data-choice=Resume]").await;
+        browser.see("#rollouts", "running").await;
+        client.skip_host(&id, &name("ash")).await.unwrap();
+        browser
+            .see("#rollouts .warn", "completed, with 1 failure")
+            .await;
+
+        for _ in 0..5 {
+            let id = client.start_rollout(&request).await.unwrap().id;
+            client.cancel_rollout(&id).await.unwrap();
+        }
+        browser.click("a[href*=rollouts-after]").await;
+        browser.see("#rollouts", &id).await;
+        assert_eq!(browser.complaints().await, json!([]));
     })
     .await;
 }

@@ -30,6 +30,7 @@ mod cluster;
 mod comparisons;
 mod dashboard;
 mod dashboard_changes;
+mod dashboard_outages;
 mod disks;
 mod etcd;
 mod evacuations;

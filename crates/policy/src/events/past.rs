@@ -99,5 +99,7 @@ fn matches(
         .chain(vm.map(String::as_str));
     (filter.disk.is_none() || filter.disk.as_ref() == disk)
         && (filter.host.is_none() || filter.host.as_ref() == host)
-        && (filter.prefix.as_ref()).is_none_or(|prefix| names.any(|it| it.starts_with(prefix)))
+        && (filter.prefix.is_none()
+            || names
+                .any(|it| tidewater_api::has_prefix(it, filter.prefix.as_ref(), filter.any_case)))
 }

@@ -49,6 +49,7 @@ pub fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
     let avoid = original.map_or(entry, |it| &it.value).avoid();
     let (vm, to) = entry.moved_vm().unzip();
     let hosts = avoid.into_iter().flat_map(|it| &it.hosts).chain(to);
+    let moves = moves_of(cluster, entry, tally);
     let mut shown = Evacuation {
         limited_by: bottleneck::shared(tally.limits.iter().cloned()),
         drive: avoid.and_then(|it| drive_path(cluster, it)),
@@ -68,7 +69,11 @@ pub fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
         is_unheard: progress.is_unheard,
         seconds_left: progress.seconds_left,
         blocked: progress.blocked,
-        moves: moves_of(cluster, entry, tally),
+        disks_moved: moves
+            .iter()
+            .filter(|it| it.state == MoveState::Completed)
+            .count() as u64,
+        moves,
         other_moves: other_moves.map(|it| show_move(cluster, it)).collect(),
         unsafe_hosts: unsafe_hosts(cluster, entry),
         started_at: entry.started_at,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_api::{Host, Rack, Status};
+use tidewater_cluster::fleet::UP_SECONDS;
 use tidewater_cluster::store::HostEntry;
 use tidewater_cluster::{Cluster, clock};
 use tidewater_ownership::{HostName, Role};
@@ -40,6 +41,7 @@ pub fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Host {
         name: name.clone(),
         rack: registration.rack.clone(),
         up,
+        is_off_on_purpose: is_switched_off(cluster, name),
         labels: entry.labels.clone(),
         kernel: system.map(|it| it.kernel.clone()),
         booted_at: system.map(|it| clock::from_unix_seconds(it.booted_at)),
@@ -64,6 +66,13 @@ pub fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Host {
         certificate_expires_at: status
             .and_then(|status| status.certificate_expires_at.map(clock::from_unix_seconds)),
     }
+}
+
+/// A host that has died of its patch is cordoned and empty too, but nobody has meant that.
+fn is_switched_off(cluster: &Cluster, host: &HostName) -> bool {
+    cluster.is_known_down(host)
+        && cluster.is_off_on_purpose(host)
+        && !crate::hosts::is_held_for_patch(cluster, host)
 }
 
 /// Whether an operator may power `host` off.
@@ -211,6 +220,12 @@ pub fn status(cluster: &Cluster, leader: &str) -> Status {
             .keys()
             .filter(|host| cluster.is_up(host))
             .count() as u64,
+        hosts_off: (cluster
+            .fleet
+            .attention
+            .unheard_since(cluster.now - UP_SECONDS))
+        .filter(|host| is_switched_off(cluster, host))
+        .count() as u64,
         disks: cluster.catalog.names.len() as u64,
         unserved_disks: super::unserved(cluster).len() as u64,
         standbys: cluster.catalog.index.protected.len() as u64,

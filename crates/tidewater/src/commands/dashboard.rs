@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::extract::State;
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use clap::Args;
@@ -29,6 +29,9 @@ use crate::output::Output;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// The page waits 60 s for a change.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(55);
+/// What a browser gets in place of the page, until a controller answers.
+const NO_CONTROLLER: &str = "<!doctype html><meta http-equiv=refresh content=2><title>Tidewater</title>\
+                             <p>No controller answers. This page tries again every two seconds.";
 
 #[derive(Debug, Args)]
 pub(crate) struct Dashboard {
@@ -38,7 +41,7 @@ pub(crate) struct Dashboard {
     // Off by default. Evacuations can then be directed from the browser. The gain was not measured. It is off
     // because whoever sees the URL can do that with your certificate. Turn it on while you direct one from a
     // machine that you trust. See journal/dashboard-changes.md.
-    /// Let whoever has the printed URL start, pause and cancel evacuations
+    /// Let whoever has the printed URL direct evacuations, pause and resume rollouts, and uncordon hosts
     #[arg(long)]
     allow_changes: bool,
 }
@@ -162,6 +165,9 @@ async fn relay_request(
             Err(error) => failure = format!("{:#}", anyhow::Error::from(error)),
         }
         relay.preferred.fetch_max(preferred + 1, Ordering::Relaxed);
+    }
+    if target.path() == "/" {
+        return (StatusCode::BAD_GATEWAY, Html(NO_CONTROLLER)).into_response();
     }
     let problem = json!({ "kind": "unavailable", "message": failure });
     (StatusCode::BAD_GATEWAY, problem.to_string()).into_response()

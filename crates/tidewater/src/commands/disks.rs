@@ -282,6 +282,7 @@ impl DiskCommand {
                         vm,
                         standby,
                         unserved: unserved.then_some(true),
+                        any_case: None,
                         prefix,
                     })
                     .await?,

@@ -68,7 +68,14 @@ impl Cluster {
 
         let controller = cluster.controller.to_string();
         let uplink = format!("{uplink}B");
-        let flags = ["controller", "--listen", &controller, "--store"];
+        // The demo's disks are huge and nearly empty, which would otherwise raise an alert.
+        let flags = [
+            "controller",
+            "--overcommit-max=1000000",
+            "--listen",
+            &controller,
+            "--store",
+        ];
         cluster.spawn(Role::Controller, "controller", &flags)?;
         for ((name, rack), pair) in hosts.iter().zip(addresses[1..].chunks(2)) {
             let listen = pair[0].to_string();

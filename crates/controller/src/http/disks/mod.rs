@@ -15,7 +15,7 @@ pub(crate) mod verification;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use imbl::OrdMap;
-use tidewater_api::{Disk, DiskFilter, Page, Paging};
+use tidewater_api::{Disk, DiskFilter, Page, Paging, has_prefix};
 use tidewater_cluster::ApiError;
 use tidewater_ownership::{DiskName, DiskRecord, HostName, Role};
 use tidewater_policy::{checks, views};
@@ -96,10 +96,11 @@ fn matches(record: &DiskRecord, filter: &DiskFilter) -> bool {
         && filter
             .standby
             .is_none_or(|wanted| wanted == record.standby.is_some())
-        && filter
-            .prefix
-            .as_ref()
-            .is_none_or(|prefix| record.name.as_str().starts_with(prefix))
+        && has_prefix(
+            record.name.as_str(),
+            filter.prefix.as_ref(),
+            filter.any_case,
+        )
 }
 
 /// One disk.

@@ -46,7 +46,7 @@ async fn list_vms(
     let listed = controller.read_current(|cluster| {
         let on_host = (filter.host.as_ref()).map(|host| machines::vms_on(cluster, host));
         let vms = (cluster.catalog.vm_names(range))
-            .filter(|name| name.starts_with(filter.prefix.as_deref().unwrap_or_default()))
+            .filter(|name| tidewater_api::has_prefix(name, filter.prefix.as_ref(), filter.any_case))
             .filter(|name| {
                 on_host
                     .as_ref()
