@@ -71,7 +71,7 @@ async function evacuate(scope, title) {
 /** The commands of a rollout end when it halts, so it may have nobody left to work for it. */
 async function resumeRollout(id) {
   const path = `rollouts/${encodeURIComponent(id)}`;
-  const { state, options, safeguards } = await get(path, { brief: true }).catch(harmless);
+  const { state, options, safeguards = {} } = await get(path, { brief: true }).catch(harmless);
   const flags = [options.exec && "--exec CMD", safeguards.check && "--check CMD", safeguards.migrate && "--migrate CMD"].filter(Boolean);
   const work = `\`tidewater rollout work ${id} ${flags.join(" ")}\``;
   const message = !flags.length

@@ -15,7 +15,7 @@ export async function refreshDisks() {
   const other = !filter.host && (filter.unserved ? el("a", { href: "#page=disks" }, "All disks") : el("a", { href: UNSERVED }, "Only the unserved"));
   show(
     "disks",
-    heading(filter.host ? "Disks with a copy here" : filter.unserved ? "Disks that no copy serves" : "Disks", other, pager("disks-after", next)),
+    heading(filter.host ? "Disks with a copy here" : filter.unserved ? "Disks that no copy serves" : "Disks", pager("disks-after", next), other),
     items.length ? table(COLUMNS, items.map((disk) => row(disk, filter.host))) : empty(nothing),
   );
 }

@@ -50,7 +50,7 @@ function card(evacuation) {
     !ended_at && bar(done / (done + evacuation.bytes_remaining), TONES[state]),
     evacuation.limited_by?.length > 0 && el("p.muted", `Limited by: ${evacuation.limited_by.map(bottleneck).join("; ")}`),
     state === "paused" && el("p.muted", "No more moves start. Those that have begun still finish."),
-    ["cancelled", "failed"].includes(state) && el("p.muted", `${count(evacuation.disks_moved, "disk")} had moved.`),
+    ["cancelled", "failed"].includes(state) && "disks_moved" in evacuation && el("p.muted", `${count(evacuation.disks_moved, "disk")} had moved.`),
     evacuation.error && el("p.bad", prose(evacuation.error)),
     evacuation.blocked.slice(0, BLOCKED_SHOWN).map(({ disk, reason }) => el("p.warn", `${disk}: `, prose(reason))),
     moreBlocked > 0 && el("p.warn", prose(`And ${number(moreBlocked)} more, which \`tidewater evacuation show ${id}\` lists.`)),

@@ -15,7 +15,7 @@ export async function refreshStatus() {
   const figure = (label, value, tone = "") => el("div", el("dt", label), el(`dd.${tone}`, value));
   show(
     "status",
-    figure("Hosts up", `${number(status.hosts_up)} of ${number(status.hosts)}`, status.hosts_up + status.hosts_off < status.hosts ? "bad" : ""),
+    figure("Hosts up", `${number(status.hosts_up)} of ${number(status.hosts)}`, status.hosts_up + (status.hosts_off ?? 0) < status.hosts ? "bad" : ""),
     figure("Disks", number(status.disks)),
     status.unserved_disks > 0 && figure("Unserved disks", el("a.bad", { href: UNSERVED }, number(status.unserved_disks))),
     figure("Moves under way", number(status.moves)),

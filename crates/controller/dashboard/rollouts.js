@@ -47,7 +47,7 @@ function card(rollout) {
       !ended_at && (state === "running" ? button("Pause", "pause-rollout", id) : button("Resume", "resume-rollout", id)),
     ),
     !ended_at && el("svg.bar", shares(states, counts)),
-    !ended_at && rollout.waves.length > 1 && el("ol.phases", rollout.waves.map(wave)),
+    !ended_at && rollout.waves?.length > 1 && el("ol.phases", rollout.waves.map(wave)),
     rollout.reason && el(state === "halted" ? "p.bad" : "p.warn", prose(rollout.reason)),
     failures.slice(0, NOTES_SHOWN).map(({ name, error }) => el("p.bad", hostLink(name), ": ", prose(error))),
     notes.slice(0, NOTES_SHOWN).map(({ name, blocked_by }) => el("p.muted", `${name}: `, prose(blocked_by))),

@@ -44,9 +44,9 @@ pub struct Evacuation {
     pub other_moves: Vec<Move>,
     /// How many disks have yet to leave, even if the evacuation was cancelled or has failed.
     pub disks_left: u64,
-    /// How many of its moves have completed.
-    #[serde(default)]
-    pub disks_moved: u64,
+    /// How many of its moves have completed. A leader of version 11 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disks_moved: Option<u64>,
     /// How many standbys have yet to leave.
     pub standbys_left: u64,
     /// How much its moves have sent, including those that have failed or given way.

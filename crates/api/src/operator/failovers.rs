@@ -25,7 +25,7 @@ pub struct Failover {
     #[schema(value_type = Vec<String>)]
     pub promoted: Vec<DiskName>,
     /// What those disks may have lost. A dry run also lists the disks that only an accepted loss would bring back.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub losses: Vec<Loss>,
     /// The disks that stay on the host. The list is empty while the state is `promoting`.
     pub refused: Vec<RefusedDisk>,

@@ -306,14 +306,14 @@ pub struct Status {
     pub hosts: u64,
     /// How many hosts are up.
     pub hosts_up: u64,
-    /// How many of the others are off on purpose.
-    #[serde(default)]
-    pub hosts_off: u64,
+    /// How many of the others are off on purpose. A leader of version 11 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hosts_off: Option<u64>,
     /// How many disks there are.
     pub disks: u64,
-    /// How many of them no copy serves now.
-    #[serde(default)]
-    pub unserved_disks: u64,
+    /// How many of them no copy serves now. A leader of version 11 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unserved_disks: Option<u64>,
     /// How many disks have a standby.
     pub standbys: u64,
     /// How many moves are under way.

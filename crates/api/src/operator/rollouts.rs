@@ -38,10 +38,10 @@ pub struct Rollout {
     /// How the rollout was ordered.
     pub options: RolloutOptions,
     /// What keeps a bad patch from spreading.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Safeguards::is_default")]
     pub safeguards: Safeguards,
     /// Its waves, from the canaries to the hosts that are left.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waves: Vec<Wave>,
     /// Who ordered it.
     pub started_by: String,

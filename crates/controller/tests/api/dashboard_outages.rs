@@ -53,8 +53,8 @@ async fn unserved_disks_are_counted_listed_and_explained_and_an_emptied_host_may
             status,
             Status {
                 hosts_up: 2,
-                hosts_off: 1,
-                unserved_disks: 1,
+                hosts_off: Some(1),
+                unserved_disks: Some(1),
                 ..
             }
         ));

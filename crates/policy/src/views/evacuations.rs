@@ -69,10 +69,12 @@ pub fn evacuation(cluster: &Cluster, entry: &Intent) -> Evacuation {
         is_unheard: progress.is_unheard,
         seconds_left: progress.seconds_left,
         blocked: progress.blocked,
-        disks_moved: moves
-            .iter()
-            .filter(|it| it.state == MoveState::Completed)
-            .count() as u64,
+        disks_moved: Some(
+            moves
+                .iter()
+                .filter(|it| it.state == MoveState::Completed)
+                .count() as u64,
+        ),
         moves,
         other_moves: other_moves.map(|it| show_move(cluster, it)).collect(),
         unsafe_hosts: unsafe_hosts(cluster, entry),

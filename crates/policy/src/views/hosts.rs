@@ -220,14 +220,16 @@ pub fn status(cluster: &Cluster, leader: &str) -> Status {
             .keys()
             .filter(|host| cluster.is_up(host))
             .count() as u64,
-        hosts_off: (cluster
-            .fleet
-            .attention
-            .unheard_since(cluster.now - UP_SECONDS))
-        .filter(|host| is_switched_off(cluster, host))
-        .count() as u64,
+        hosts_off: Some(
+            (cluster
+                .fleet
+                .attention
+                .unheard_since(cluster.now - UP_SECONDS))
+            .filter(|host| is_switched_off(cluster, host))
+            .count() as u64,
+        ),
         disks: cluster.catalog.names.len() as u64,
-        unserved_disks: super::unserved(cluster).len() as u64,
+        unserved_disks: Some(super::unserved(cluster).len() as u64),
         standbys: cluster.catalog.index.protected.len() as u64,
         moves: cluster.catalog.index.moving.len() as u64,
         alerts: cluster.fleet.alerts.len() as u64,

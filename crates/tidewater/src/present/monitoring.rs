@@ -44,10 +44,8 @@ impl ForPeople for Status {
     fn for_people(&self) -> String {
         let registry = format!("generation {}, revision {}", self.generation, self.revision);
         let unsettled = format!("{} disks wait for a roll call", self.unsettled_disks);
-        let unserved = format!(
-            "{}, which `tidewater disk list --unserved` lists",
-            self.unserved_disks
-        );
+        let unserved = (self.unserved_disks.filter(|count| *count > 0))
+            .map(|count| format!("{count}, which `tidewater disk list --unserved` lists"));
         fields([
             ("Leader", Some(self.leader.clone())),
             ("Registry", Some(registry)),
@@ -57,7 +55,7 @@ impl ForPeople for Status {
                 Some(format!("{} of {} are up", self.hosts_up, self.hosts)),
             ),
             ("Disks", Some(self.disks.to_string())),
-            ("Unserved", (self.unserved_disks > 0).then_some(unserved)),
+            ("Unserved", unserved),
             ("Standbys", Some(self.standbys.to_string())),
             ("Moves", Some(self.moves.to_string())),
             ("Alerts", Some(self.alerts.to_string())),
