@@ -329,10 +329,12 @@ pub struct DiskFilter {
     /// Only disks with a standby, or only those without.
     pub standby: Option<bool>,
     /// Only disks that no copy serves now, or only the others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unserved: Option<bool>,
     /// Only names that start with this.
     pub prefix: Option<String>,
     /// Whether `prefix` matches capital and small letters alike.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub any_case: Option<bool>,
 }
 

@@ -265,6 +265,7 @@ pub struct EventFilter {
     /// Only events whose disk or VM has a name that starts with this.
     pub prefix: Option<String>,
     /// Whether `prefix` matches capital and small letters alike.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub any_case: Option<bool>,
     /// Only events from before this time.
     #[serde(default, skip_serializing_if = "Option::is_none")]

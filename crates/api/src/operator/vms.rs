@@ -154,5 +154,6 @@ pub struct VmFilter {
     /// Only names that start with this.
     pub prefix: Option<String>,
     /// Whether `prefix` matches capital and small letters alike.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub any_case: Option<bool>,
 }
