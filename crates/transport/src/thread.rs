@@ -9,6 +9,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -52,6 +53,7 @@ pub struct ThreadPool {
 
 #[derive(Debug)]
 struct Thread {
+    id: Option<ThreadId>,
     group: u64,
     /// Each of the thread's connections holds one strong sender.
     inbox: mpsc::WeakUnboundedSender<Offer>,
@@ -125,6 +127,16 @@ impl ThreadPool {
         }
     }
 
+    /// Gives the calling thread to `group`, if it runs only one connection and that group has room. Returns whether it has.
+    pub fn regroup_this_thread(&self, group: u64) -> bool {
+        let (mut threads, id) = (self.threads.lock(), std::thread::current().id());
+        threads.retain(|thread| thread.inbox.strong_count() > 0);
+        let has_room = threads.iter().filter(|it| it.group == group).count() < self.threads_max;
+        let own = threads.iter_mut().find(|it| it.id == Some(id));
+        let free = own.filter(|it| has_room && it.inbox.strong_count() == 1);
+        free.map(|thread| thread.group = group).is_some()
+    }
+
     /// Gives `job` a new thread, or else offers it to the one that has the fewest connections.
     fn place(&'static self, group: u64, job: Job) -> io::Result<()> {
         let mut threads = self.threads.lock();
@@ -159,7 +171,8 @@ impl ThreadPool {
     fn start_thread(&self, group: u64, job: Job) -> io::Result<Thread> {
         let (inbox, offers) = mpsc::unbounded_channel();
         Offer::send(job, &inbox);
-        let thread = Thread {
+        let mut thread = Thread {
+            id: None,
             group,
             inbox: inbox.downgrade(),
             is_stuck: Arc::default(),
@@ -176,7 +189,8 @@ impl ThreadPool {
             Err(error) => tracing::warn!(%error, "cannot make a runtime for a connection"),
         };
         let builder = std::thread::Builder::new().name(self.name.into());
-        builder.spawn(run).map(|_| thread)
+        thread.id = Some(builder.spawn(run)?.thread().id());
+        Ok(thread)
     }
 }
 
@@ -217,7 +231,7 @@ impl Offer {
 mod tests {
     use std::collections::HashSet;
     use std::future::pending;
-    use std::thread::{self, ThreadId};
+    use std::thread;
 
     use super::*;
 
@@ -248,6 +262,16 @@ mod tests {
         assert!(!POOL.run(0, async || is_thread_shared()).await.unwrap());
         occupy(&POOL, 0).await;
         assert!(POOL.run(0, async || is_thread_shared()).await.unwrap());
+    }
+
+    #[tokio::test]
+    async fn only_a_thread_with_one_connection_changes_its_group_and_only_to_one_with_room() {
+        static POOL: ThreadPool = ThreadPool::new("test", 1, 1);
+        let regroup = |from, to| POOL.run(from, async move || POOL.regroup_this_thread(to));
+        assert!(regroup(0, 1).await.unwrap());
+        occupy(&POOL, 2).await;
+        assert!(!regroup(2, 3).await.unwrap());
+        assert!(!regroup(4, 2).await.unwrap());
     }
 
     #[tokio::test]

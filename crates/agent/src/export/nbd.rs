@@ -204,6 +204,19 @@ impl tidewater_nbd::Exports for Exports {
     fn thread_group(&self, Queue { device, .. }: &Queue) -> u64 {
         device.inner().thread_group
     }
+
+    async fn next_thread_group(&self, Queue { device, .. }: &Queue, group: u64) -> u64 {
+        match &device.inner().kind {
+            Kind::Follow(follower) => follower.next_thread_group(group).await,
+            _ => std::future::pending().await,
+        }
+    }
+
+    async fn leave_thread(&self, Queue { device, .. }: &Queue) {
+        if let Kind::Follow(follower) = &device.inner().kind {
+            follower.leave_thread().await;
+        }
+    }
 }
 
 impl Exports {

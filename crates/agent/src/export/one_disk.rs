@@ -126,6 +126,19 @@ impl tidewater_nbd::Exports for OneDisk {
             Device::Trial(_) | Device::Failing { .. } => 0,
         }
     }
+
+    async fn next_thread_group(&self, device: &Self::Device, group: u64) -> u64 {
+        match device {
+            Device::Serving { export, .. } => self.exports.next_thread_group(export, group).await,
+            Device::Trial(_) | Device::Failing { .. } => std::future::pending().await,
+        }
+    }
+
+    async fn leave_thread(&self, device: &Self::Device) {
+        if let Device::Serving { export, .. } = device {
+            self.exports.leave_thread(export).await;
+        }
+    }
 }
 
 impl BlockDevice for Device {

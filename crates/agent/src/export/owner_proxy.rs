@@ -31,7 +31,7 @@ use tidewater_ownership::{
 };
 use tidewater_transport::ClientCertProof;
 use tidewater_version::Version;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -112,6 +112,10 @@ pub(crate) struct OwnerProxy {
     searching: tokio::sync::Mutex<()>,
     /// Tells the controller if the owner cannot be reached.
     search: Mutex<Weak<Search>>,
+    /// The group of threads that suits the latest route.
+    thread_group: watch::Sender<Option<u64>>,
+    /// Ends [`OwnerProxy::keep_route`] once the guest has hung up, or has left the thread.
+    tenure: Mutex<CancellationToken>,
     hung_up: CancellationToken,
 }
 
@@ -208,6 +212,8 @@ impl OwnerProxy {
             outstanding: Outstanding::default(),
             searching: tokio::sync::Mutex::new(()),
             search: Mutex::default(),
+            thread_group: watch::Sender::default(),
+            tenure: Mutex::default(),
             hung_up: CancellationToken::new(),
         }
     }
@@ -392,16 +398,7 @@ impl OwnerProxy {
         if let Some(route) = current.filter(|route| !is_failed(route)) {
             return Ok(route);
         }
-        self.route_dropped.notify_one();
-        if let Some(Route::Remote(remote, _)) = self.route.lock().take().as_deref() {
-            if !remote.has_refused.load(Ordering::Relaxed) {
-                self.group.revoke_sessions(remote.session_number);
-                remote.abandoned.cancel();
-            }
-            if remote.is_known.load(Ordering::Relaxed) {
-                *self.known_to.lock() = Some(remote.owner);
-            }
-        }
+        self.drop_route();
         let search = self.join_search();
         let mut backoff = Backoff::up_to(RETRY_MAX);
         for tries in 0.. {
@@ -432,6 +429,10 @@ impl OwnerProxy {
                     {
                         self.routed_at.store(self.group.now().0, Ordering::SeqCst);
                     }
+                    self.thread_group.send_replace(Some(match &route {
+                        Route::Local(copy, _) => copy.thread_group,
+                        Route::Remote(..) => crate::threads::NO_DRIVE,
+                    }));
                     return Ok(Arc::clone(self.route.lock().insert(Arc::new(route))));
                 }
                 None if self.record().owner != record.owner => {}
@@ -445,6 +446,20 @@ impl OwnerProxy {
         }
         tracing::warn!(disk = %self.record().name, "the owner may have lost unflushed writes; dropping a guest");
         Err(must_disconnect("the owner may have lost unflushed writes"))
+    }
+
+    /// Gives up the route, if there is one. The caller holds `searching`.
+    fn drop_route(&self) {
+        self.route_dropped.notify_one();
+        if let Some(Route::Remote(remote, _)) = self.route.lock().take().as_deref() {
+            if !remote.has_refused.load(Ordering::Relaxed) {
+                self.group.revoke_sessions(remote.session_number);
+                remote.abandoned.cancel();
+            }
+            if remote.is_known.load(Ordering::Relaxed) {
+                *self.known_to.lock() = Some(remote.owner);
+            }
+        }
     }
 
     fn join_search(&self) -> Arc<Search> {
@@ -833,6 +848,22 @@ impl Follower {
         Self(Arc::new(proxy))
     }
 
+    /// Returns the group of threads that suits the route, once that is not `group`.
+    pub(super) async fn next_thread_group(&self, group: u64) -> u64 {
+        let mut groups = self.thread_group.subscribe();
+        let next = groups.wait_for(|it| it.is_some_and(|it| it != group)).await;
+        next.ok()
+            .and_then(|it| *it)
+            .expect("the proxy has the sender")
+    }
+
+    /// Gives up the route, which the calling thread drives. No request may be running.
+    pub(super) async fn leave_thread(&self) {
+        self.tenure.lock().cancel();
+        let _searching = self.searching.lock().await;
+        self.drop_route();
+    }
+
     /// Makes one read, whose outcome does not matter. Unlike a request, this future may be dropped at any time.
     pub(super) async fn read_apart(self, read: Request) {
         let proxy = Arc::clone(&self.0);
@@ -874,10 +905,12 @@ impl BlockDevice for Follower {
 
     /// A route is driven by the thread that has made it, which must be the guest's own.
     fn start(&self) {
-        let proxy = Arc::clone(&self.0);
+        let (proxy, tenure) = (Arc::clone(&self.0), self.hung_up.child_token());
+        *self.tenure.lock() = tenure.clone();
         tokio::spawn(async move {
-            proxy.hung_up.run_until_cancelled(proxy.keep_route()).await;
-            let route = proxy.route_for_goodbye();
+            tenure.run_until_cancelled(proxy.keep_route()).await;
+            let has_moved = tenure.is_cancelled() && !proxy.hung_up.is_cancelled();
+            let route = proxy.route_for_goodbye().filter(|_| !has_moved);
             drop(proxy);
             // The owner then does not keep the writer's place for another session.
             if let Some(Route::Remote(remote, _)) = route.as_deref() {

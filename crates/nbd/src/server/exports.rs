@@ -55,6 +55,17 @@ pub trait Exports: Send + Sync + 'static {
     fn thread_group(&self, _device: &Self::Device) -> u64 {
         0
     }
+
+    /// Returns the group to which `device` has come to belong, once that is no longer `group`.
+    fn next_thread_group(&self, _device: &Self::Device, _group: u64) -> impl Future<Output = u64> {
+        std::future::pending()
+    }
+
+    /// Ends all that `device` has on the calling thread, where none of its requests is running. Another thread will
+    /// [start](BlockDevice::start) it again.
+    fn leave_thread(&self, _device: &Self::Device) -> impl Future<Output = ()> {
+        async {}
+    }
 }
 
 /// What is known about a client.
@@ -95,7 +106,7 @@ pub enum Refusal {
 
 /// The exports behind one listener, and the connections open to them.
 pub(super) struct Catalogue<E> {
-    exports: Arc<E>,
+    pub exports: Arc<E>,
     counts: Arc<Mutex<ConnectionCounts>>,
 }
 

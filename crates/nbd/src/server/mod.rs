@@ -25,6 +25,7 @@ use self::exports::Catalogue;
 pub use self::exports::{CONNECTIONS_PER_EXPORT_MAX, Exports, Peer, Refusal};
 use self::handshake::{Agreement, Outcome, Tls};
 pub use self::hang_up::ClientStream;
+use self::transmission::Suspended;
 pub use self::transmission::transmit;
 
 /// The most handshakes in progress on one listener. Beyond this, a new one evicts an old one. This
@@ -54,11 +55,11 @@ pub async fn serve(listener: impl Into<Listener>, security: Security, exports: A
             origin,
             negotiate(connection, security.clone(), catalogue.clone()),
         );
-        let security = security.clone();
+        let (security, exports) = (security.clone(), Arc::clone(&catalogue.exports));
         tokio::spawn(async move {
             match handshake.await {
                 Ok(Some((connection, agreement))) => {
-                    serve_on_pool(connection, agreement, &security).await
+                    serve_on_pool(connection, agreement, &security, exports).await
                 }
                 Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "an NBD handshake failed"),
@@ -114,22 +115,45 @@ async fn negotiate<E: Exports>(
 }
 
 /// Runs the transmission phase on one of [`THREADS`], until the client leaves or is revoked.
-async fn serve_on_pool(
+///
+/// The connection follows its device from group to group. If it has its thread to itself, that thread goes along.
+async fn serve_on_pool<E: Exports>(
     connection: Connection,
-    agreement: Agreement<impl tidewater_device::BlockDevice>,
+    agreement: Agreement<E::Device>,
     security: &Security,
+    exports: Arc<E>,
 ) {
     let Agreement { export, dialect } = agreement;
     let span = tracing::info_span!("nbd", export = export.name);
-    let revoked = security.revoked(connection.peer());
     let served = async move {
-        let outcome = THREADS.serve(export.thread_group, connection, async move |connection| {
-            // All of `export` moves here, so that it is counted for as long as it is served.
-            let export = export;
-            transmission::run(connection, &export.device, dialect, revoked).await
-        });
-        if let Err(error) = outcome.await.flatten() {
-            tracing::info!(%error, "a guest's connection ended");
+        let mut next = Some((Suspended::new(connection), export));
+        while let Some((Suspended { stream, sent_early }, mut export)) = next.take() {
+            let (revoked, exports) = (security.revoked(stream.peer()), Arc::clone(&exports));
+            // All of `export` moves to the thread, so that it is counted for as long as it is served.
+            let outcome = THREADS.serve(export.thread_group, stream, async move |stream| {
+                let mut group = export.thread_group;
+                let misplaced = async {
+                    loop {
+                        group = exports.next_thread_group(&export.device, group).await;
+                        if !THREADS.regroup_this_thread(group) {
+                            break;
+                        }
+                    }
+                };
+                let suspended = Suspended { stream, sent_early };
+                let ran =
+                    transmission::resume(suspended, &export.device, dialect, revoked, misplaced);
+                let Some(suspended) = ran.await? else {
+                    return Ok(None);
+                };
+                exports.leave_thread(&export.device).await;
+                export.thread_group = group;
+                Ok(Some((suspended, export)))
+            });
+            match outcome.await.flatten() {
+                Ok(suspended) => next = suspended,
+                Err(error) => tracing::info!(%error, "a guest's connection ended"),
+            }
         }
     };
     served.instrument(span).await;

@@ -148,6 +148,13 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         }
     }
 
+    /// Whether all that has been read has been delivered.
+    pub(super) fn is_between_commands(&self) -> bool {
+        matches!(self.awaiting, Awaiting::Header)
+            && self.arrived_bytes == 0
+            && self.queue.is_empty()
+    }
+
     /// Reads until there is something to report. Returns `Pending` only if the stream did.
     pub(super) fn poll_next(
         &mut self,

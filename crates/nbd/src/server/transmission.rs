@@ -6,8 +6,9 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use futures_util::future::FusedFuture;
@@ -27,6 +28,26 @@ use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command, command_flag};
 /// throughput from the page cache, within the noise (see `journal/nbd.md`).
 const BATCH_REQUESTS: usize = 16;
 const BATCH_BYTES: usize = 256 << 10;
+/// A connection that is to be suspended reads no new request for this long. If those that are running have not ended by then,
+/// it goes on, and tries again after the second time. Both are judgements.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
+const DRAIN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A connection between two requests, with none running and no reply owed.
+pub(super) struct Suspended<Stream> {
+    pub stream: Stream,
+    /// See [`Session::sent_early`].
+    pub sent_early: usize,
+}
+
+impl<Stream> Suspended<Stream> {
+    pub(super) fn new(stream: Stream) -> Self {
+        Self {
+            stream,
+            sent_early: 0,
+        }
+    }
+}
 
 /// Serves `device` to another agent, with no handshake. The other end is [`crate::Client::over`].
 ///
@@ -58,6 +79,28 @@ pub(super) async fn run(
     dialect: Dialect,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
+    let never = std::future::pending();
+    (resume(Suspended::new(stream), device, dialect, stop, never).await).map(drop)
+}
+
+/// Serves a connection until it ends. Once `suspend` has completed, this returns it as soon as it can be at rest.
+pub(super) async fn resume<Stream: ClientStream>(
+    Suspended { stream, sent_early }: Suspended<Stream>,
+    device: &impl BlockDevice,
+    dialect: Dialect,
+    stop: impl Future<Output = ()>,
+    suspend: impl Future<Output = ()>,
+) -> io::Result<Option<Suspended<Stream>>> {
+    let is_draining = AtomicBool::new(false);
+    let mut drain = pin!(async {
+        suspend.await;
+        loop {
+            is_draining.store(true, Ordering::Relaxed);
+            tokio::time::sleep(DRAIN_TIMEOUT).await;
+            is_draining.store(false, Ordering::Relaxed);
+            tokio::time::sleep(DRAIN_INTERVAL).await;
+        }
+    });
     // Once a task has used up its budget, tokio makes its futures return `Pending` even if they are
     // ready. That must not hide `stop`, or a request could start after it.
     let mut stop = pin!(tokio::task::unconstrained(stop).fuse());
@@ -89,12 +132,22 @@ pub(super) async fn run(
         running: FuturesUnordered::new(),
         running_bytes: 0,
         outbox: Outbox::default(),
-        sent_early: 0,
+        sent_early,
+        is_draining: false,
         is_within_reply: false,
         polling: Polling::default(),
     };
-    poll_fn(|context| session.poll(context, stop.as_mut(), start)).await;
-    session.stream.map(drop)
+    let is_suspended = poll_fn(|context| {
+        let _never: Poll<()> = drain.as_mut().poll(context);
+        session.is_draining = is_draining.load(Ordering::Relaxed);
+        match session.poll(context, stop.as_mut(), start) {
+            Poll::Pending if session.is_drained() => Poll::Ready(true),
+            polled => polled.map(|()| false),
+        }
+    });
+    let is_suspended = is_suspended.await;
+    let (stream, sent_early) = (session.stream?.into_inner(), session.sent_early);
+    Ok(is_suspended.then_some(Suspended { stream, sent_early }))
 }
 
 /// The state of one connection in its transmission phase.
@@ -115,6 +168,8 @@ struct Session<'a, Stream, Device, Running> {
     outbox: Outbox,
     /// How many bytes of the next reply [`Session::probe`] has sent already.
     sent_early: usize,
+    /// No request is read, unless some of it has left the stream already.
+    is_draining: bool,
     /// Only some pieces of a read's reply have been queued, so nothing but the rest of its data may follow.
     is_within_reply: bool,
     polling: Polling,
@@ -182,6 +237,20 @@ where
         Poll::Pending
     }
 
+    /// Whether no request is to be read now, so that the connection comes to rest.
+    fn holds_back(&self) -> bool {
+        self.is_draining
+            && self.reader.is_between_commands()
+            && (self.stream.as_ref()).is_ok_and(|stream| stream.buffer().is_empty())
+    }
+
+    fn is_drained(&self) -> bool {
+        self.holds_back()
+            && self.load().requests == 0
+            && !self.client_finished
+            && !self.is_half_closed
+    }
+
     fn load(&self) -> Load {
         Load {
             requests: self.running.len() + self.outbox.len(),
@@ -196,7 +265,7 @@ where
         start: impl Fn(Piece, Request) -> Running,
     ) -> bool {
         let load = self.load();
-        if self.client_finished {
+        if self.client_finished || self.holds_back() {
             return false;
         }
         let Ok(stream) = &mut self.stream else {

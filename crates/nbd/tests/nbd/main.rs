@@ -5,4 +5,5 @@ mod hostile;
 mod raw;
 mod real_clients;
 mod rig;
+mod threads;
 mod transmission;
