@@ -1,6 +1,6 @@
 # A move undid an operator's pause
 
-Date: 2027-01-09. Status: fixed but for a migration's last second. Found by independent testing of whole VMs under libvirt.
+Date: 2027-01-09. Status: fixed. Found by independent testing of whole VMs under libvirt.
 
 ## How it showed
 
@@ -12,14 +12,16 @@ The source decided once, at the start, whether to resume the guest. libvirt give
 
 ## Fix
 
-QEMU answers no question during its last pass. So a guest that is paused while the amount of memory left keeps changing has been paused by somebody else, and is not resumed.
-That takes a second to see. A pause in the last second of a migration, or while the source's service is down, is still undone.
+The source follows QEMU's events. QEMU counts the memory that is left, and only then stops the guest and says `pre-switchover`, all under its big lock. So a `MIGRATION_PASS` between `STOP` and that word
+shows that somebody else has stopped the guest, which is then not resumed. The rule needs no clock.
+
+The first fix watched whether the amount of memory left kept changing while the guest was paused. That took a second to see, so a pause in the last second was still undone.
 
 ## Test
 
-The story of this name, which needs the real libvirt. `vm_move_undoes_a_late_pause.py` shows the remainder, and is expected to fail.
-No fix for that was tried. QEMU's events might show a pause that comes before the last pass. One that comes during it finds the guest paused already.
+The story of this name, and `vm_move_undoes_a_late_pause.py`. Both need the real libvirt.
 
-## Cost
+## Cost and remainder
 
-The source watches the amount of memory left during each migration.
+Each migration has one more `virsh` beside it, in place of two every 250 ms. A `virsh suspend` during the switchover itself finds the guest paused, and libvirt then does nothing and records nothing.
+A pause is also undone if the source's service is down, as it is by a plain `virsh migrate`.

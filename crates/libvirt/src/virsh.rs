@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tidewater_api::libvirt::{DomainState, Identity};
 use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
 use crate::xml::DomainXml;
@@ -110,20 +110,32 @@ impl Virsh {
         let Some(flag) = args.iter().position(|arg| *arg == "--domain") else {
             return self.execute(args, input).await;
         };
-        let vm = args[flag + 1];
-        let uuid = match &self.subject {
-            Some((name, uuid)) if name == vm => uuid.clone(),
-            _ => self.listing(&[]).await?.remove(vm).map(|it| it.uuid),
-        };
-        let uuid = uuid.ok_or_else(|| format!("libvirt does not have the domain {vm}"))?;
+        let uuid = self.uuid_of(args[flag + 1]).await?;
         let mut args = args.to_vec();
         args[flag + 1] = &uuid;
         self.execute(&args, input).await
     }
 
-    async fn execute(&self, args: &[&str], input: &str) -> Outcome {
-        let cannot_run = |error| format!("cannot run {}: {error}", self.program.display());
-        let mut child = Command::new(&self.program)
+    async fn uuid_of(&self, vm: &str) -> Outcome {
+        let uuid = match &self.subject {
+            Some((name, uuid)) if name == vm => uuid.clone(),
+            _ => self.listing(&[]).await?.remove(vm).map(|it| it.uuid),
+        };
+        uuid.ok_or_else(|| format!("libvirt does not have the domain {vm}"))
+    }
+
+    /// Starts `virsh COMMAND --domain VM OPTIONS`, whose output the caller reads as it comes. Dropping the result kills it.
+    pub(crate) async fn follow(&self, vm: &str, command: &str, options: &[&str]) -> Outcome<Child> {
+        let uuid = self.uuid_of(vm).await?;
+        self.spawn(&[&[command, "--domain", &uuid], options].concat())
+    }
+
+    fn cannot_run(&self, error: &std::io::Error) -> String {
+        format!("cannot run {}: {error}", self.program.display())
+    }
+
+    fn spawn(&self, args: &[&str]) -> Outcome<Child> {
+        Command::new(&self.program)
             .args(["--quiet", "--connect", &self.uri])
             .args(args)
             .env("LC_ALL", "C")
@@ -132,12 +144,16 @@ impl Virsh {
             .stderr(Stdio::piped())
             .kill_on_drop(true)
             .spawn()
-            .map_err(cannot_run)?;
+            .map_err(|error| self.cannot_run(&error))
+    }
+
+    async fn execute(&self, args: &[&str], input: &str) -> Outcome {
+        let mut child = self.spawn(args)?;
         let mut stdin = child.stdin.take().expect("stdin is a pipe");
         // A command that does not read its input has failed, and its own error says why.
         let feed = async move { stdin.write_all(input.as_bytes()).await };
         let (_, output) = tokio::join!(feed, child.wait_with_output());
-        let output = output.map_err(cannot_run)?;
+        let output = output.map_err(|error| self.cannot_run(&error))?;
         if output.status.success() {
             return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
         }

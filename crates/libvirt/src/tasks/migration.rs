@@ -6,7 +6,6 @@
 //! A source that does not hear of the migration's success resumes its guest. So a guest that runs is made to arrive
 //! paused, and is resumed only once its source has ended.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::pin::pin;
@@ -19,6 +18,7 @@ use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
+use super::pauses::{self, PauseWatch};
 use super::tunnel::{DirectConnections, Tunnel};
 use crate::deferred::Deferred;
 use crate::transport::Transport;
@@ -66,6 +66,8 @@ pub(super) async fn migrate(
     }
     // An earlier run of the service may have begun this migration.
     run.unless_cancelled(await_idle(virsh, vm)).await?;
+    // This comes before the guest's state is read, so that no pause falls between the two.
+    let pause_watch = PauseWatch::start(virsh, vm).await;
     run.unless_cancelled(await_stored_mark(run, vm)).await?;
     let stored = run
         .cancelled
@@ -100,17 +102,11 @@ pub(super) async fn migrate(
     }
     let seconds_per_pass = xml.memory_bytes / bytes_per_second.unwrap_or(ASSUMED_RATE).max(1);
     let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
-    let mut is_suspended = false;
-    let watch_for_pause = async {
-        let live_time = live_time(&config.migrate_options).unwrap_or(Duration::MAX);
-        is_suspended = timeout(live_time, await_operators_pause(virsh, vm))
-            .await
-            .is_ok();
-        std::future::pending().await
-    };
-    let output = tokio::select! {
-        outcome = supervise(run, vm, &args, limit) => outcome?,
-        never = watch_for_pause, if is_held => never,
+    let migration = supervise(run, vm, &args, limit);
+    let own_pause = live_time(&config.migrate_options).map(|time| Instant::now() + time);
+    let (output, is_suspended) = match is_held {
+        true => pauses::watching(pause_watch, own_pause, migration).await?,
+        false => (migration.await?, false),
     };
     if is_suspended {
         return Ok(SUSPENDED.to_owned());
@@ -135,23 +131,6 @@ fn live_time(options: &[String]) -> Option<Duration> {
     let mut words = options.iter().flat_map(|it| it.split('='));
     words.find(|it| *it == "--timeout")?;
     words.next()?.parse().ok().map(Duration::from_secs)
-}
-
-/// Completes if somebody pauses `vm` while it migrates. libvirt gives that pause the same reason as the migration's own.
-/// But QEMU answers no question during its last pass, so only an operator's pause shows the memory draining away.
-async fn await_operators_pause(virsh: &Virsh, vm: &str) {
-    /// The migration's own pause can show one amount before its last pass, and one after it.
-    const AMOUNTS_MIN: usize = 4;
-    let mut amounts = BTreeSet::new();
-    while amounts.len() < AMOUNTS_MIN {
-        sleep(POLL_INTERVAL).await;
-        let state = virsh.on(vm, "domstate", &["--reason"]).await;
-        if !state.is_ok_and(|it| it.contains("paused (migrating)")) {
-            amounts.clear();
-        } else if let Ok(job) = virsh.on(vm, "domjobinfo", &[]).await {
-            amounts.extend(field(&job, "Data remaining").map(str::to_owned));
-        }
-    }
 }
 
 /// Waits until the registry knows whether the guest of `vm` runs. Returns whether it is to arrive paused, which it

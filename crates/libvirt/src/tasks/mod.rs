@@ -2,6 +2,7 @@
 
 mod ledger;
 mod migration;
+mod pauses;
 mod restart;
 mod tunnel;
 
