@@ -201,6 +201,12 @@ pub enum VolumeError {
     /// The data that is kept for a frozen view would use up the free space that its host must keep.
     #[error("its host is running out of space")]
     FrozenViewWithoutRoom,
+    /// A copy keeps as many earlier instants as it can.
+    #[error("the copy keeps too many earlier instants")]
+    HistoryFull,
+    /// An earlier instant has left the copy's history.
+    #[error("that instant has been given up")]
+    InstantGivenUp,
     /// A standby was offered a change record that it could not go on from.
     #[error("the standby is not at the owner's position")]
     StandbyElsewhere,
@@ -243,7 +249,9 @@ impl VolumeError {
             | Self::LockedByAnotherProgram
             | Self::OpenInQemu
             | Self::ImageOfAnotherDisk => io::ErrorKind::ResourceBusy,
-            Self::NoHeadroom { .. } | Self::NoRoomForImage { .. } => io::ErrorKind::StorageFull,
+            Self::NoHeadroom { .. } | Self::NoRoomForImage { .. } | Self::HistoryFull => {
+                io::ErrorKind::StorageFull
+            }
             Self::CannotLock { cause, .. }
             | Self::NoOwnImage { cause, .. }
             | Self::OnlyCopyIsOpen(cause) => cause.kind(),
@@ -269,6 +277,7 @@ impl VolumeError {
             | Self::PointUnreadable { .. }
             | Self::FrozenViewTooLarge { .. }
             | Self::FrozenViewWithoutRoom
+            | Self::InstantGivenUp
             | Self::StandbyElsewhere
             | Self::ChangeRecordExists
             | Self::ValueTooLarge { .. }
@@ -366,6 +375,15 @@ pub enum Corruption {
     /// An entry in a spill's index is not valid.
     #[error("a spill's index")]
     SpillIndex,
+    /// The list of a copy's layers makes no sense.
+    #[error("the list of layers")]
+    HistoryList,
+    /// Neither copy of a layer's head has an entry that was durable.
+    #[error("a layer's list of blocks at byte {offset}")]
+    LayerHead {
+        /// Where the first copy of the head is.
+        offset: u64,
+    },
 }
 
 impl From<Corruption> for io::Error {

@@ -40,9 +40,11 @@ pub enum Word {
     Files,
     /// Names the page cache in which the copy was last opened, or is 0.
     PageCache,
+    /// The serial number of the layer that was last written, and in the low half how many of its entries are durable. Or 0.
+    LastLayer,
 }
 
-const WORDS: usize = Word::PageCache as usize + 1;
+const WORDS: usize = Word::LastLayer as usize + 1;
 
 /// One copy's witness. No method waits for a drive.
 #[derive(Debug)]

@@ -130,6 +130,9 @@ impl Version {
     /// The first version in which a commit takes one flush, because a copy's files may have [`FILE_FORMAT`].
     pub const STAMPED_LOGS: Self = Self(12);
 
+    /// The first version in which copies keep old blocks in layers, and so can keep a backup across a restart.
+    pub const HISTORY: Self = Self(12);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(12);
 

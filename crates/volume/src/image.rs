@@ -16,7 +16,7 @@ mod write_depth;
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures_util::stream::{self};
@@ -30,11 +30,12 @@ use self::heat_map::WriteHeatMap;
 use self::moving_block::MovingBlock;
 use self::sync_counter::SyncCounter;
 pub use self::unreadable::UnreadableBlocks;
-pub(crate) use self::write::{Preserver, Room, WriteBatch};
+pub(crate) use self::write::{Room, WriteBatch};
 pub(crate) use self::write_depth::WriteDepth;
 use crate::checksums::Checksums;
 use crate::error::VolumeError;
 use crate::extents::extents;
+use crate::history::History;
 use crate::state::{Cache, StateFile};
 use crate::storage::{
     Allocation, File, Operation, Reserve, Word, block_on, data_in, is_media_error, is_mismatch,
@@ -85,8 +86,8 @@ pub struct Image {
     is_drive_slow: AtomicBool,
     /// Whether the file has a [seal](crate::provenance::seal), which is no part of the disk.
     is_sealed: AtomicBool,
-    /// Present while an owner keeps pins. The lock is never held over I/O.
-    preserver: Mutex<Option<Weak<dyn Preserver>>>,
+    /// Only the image of a copy has one.
+    history: Option<Box<History>>,
 }
 
 impl Image {
@@ -111,7 +112,7 @@ impl Image {
             is_migrating: false.into(),
             is_drive_slow: false.into(),
             is_sealed: false.into(),
-            preserver: Mutex::default(),
+            history: None,
         }
     }
 
@@ -128,6 +129,17 @@ impl Image {
     /// Returns the checksums of the image's blocks, if it keeps any.
     pub fn checksums(&self) -> Option<&Arc<Checksums>> {
         self.checksums.as_ref()
+    }
+
+    /// Makes every write save what `history` needs, which must be that of this image's copy.
+    pub(crate) fn with_history(self, history: History) -> Self {
+        let history = Some(history.into());
+        Self { history, ..self }
+    }
+
+    /// Returns the earlier instants of the copy whose image this is.
+    pub(crate) fn history(&self) -> &History {
+        self.history.as_ref().expect("it is the image of a copy")
     }
 
     /// Lets the image draw on `reserve`, which must be on the same file system.

@@ -23,6 +23,7 @@ mod differences;
 mod drive_queue;
 mod extents;
 mod gate;
+mod history;
 mod image;
 mod io_wait;
 mod legacy;
@@ -30,6 +31,7 @@ pub mod log;
 mod lost_marks;
 mod new_image;
 mod notes;
+mod patience;
 mod provenance;
 mod replica;
 mod salvage;
@@ -49,13 +51,13 @@ pub use drive_queue::{
 pub use error::{Corruption, VolumeError};
 pub use extents::extents;
 pub use gate::Gate;
+pub use history::{FrozenView, READERS_BYTES_MAX, ReaderBudget, Terms};
 pub use image::{Image, UnreadableBlocks};
 pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, FrozenView, READERS_BYTES_MAX, ReaderBudget, Replica, StandbyChanges,
-    StandbyGroup, Tail, is_unreadable, pin_files,
+    CommonPoint, Replica, StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
 };
 pub use salvage::{LentSalvage, Salvage};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint, STATE_FILE};
@@ -71,5 +73,7 @@ pub use uncompared::UncomparedStandbys;
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
-pub use volume::{Activity, ChangedBlocks, Migration, MissingWrites, Staging, Succession, Volume};
+pub use volume::{
+    Activity, ChangedBlocks, Migration, MissingWrites, OpenBackup, Staging, Succession, Volume,
+};
 pub use write_op::WriteOp;

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::drive_queue::{CopyQueue, DriveQueue};
+use crate::history::FrozenView;
 use crate::image::{Image, Room, WriteBatch};
-use crate::replica::FrozenView;
 use crate::storage::{Directory, File, expect_room};
 use crate::units::{BLOCK_BYTES, ByteRange, pieces};
 use crate::write_op::WriteOp;
@@ -72,7 +72,9 @@ impl NewImage {
         self.share_from(file, bytes.clone())?;
         // A block is saved before it changes. So each one that was shared too late is listed by now,
         // unless the reader has been disconnected.
-        for piece in (frozen_view.saved_in(&bytes)).flat_map(|run| pieces(run, 1 << 20)) {
+        for piece in
+            (frozen_view.saved_in(&bytes)?.into_iter()).flat_map(|run| pieces(run, 1 << 20))
+        {
             let data = frozen_view.read(piece.clone()).map_err(io::Error::other)?;
             self.write(&Vec::from_iter(WriteOp::sparse(piece.start, &data.into())))?;
         }

@@ -61,7 +61,7 @@ pub struct Checkpoint {
 pub const COUNT_MAX: u64 = u64::MAX / 2;
 
 /// An instant of the disk of which a standby holds an exact image.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryPoint {
     /// The owner's position at that instant.
     pub position: Position,

@@ -2,7 +2,7 @@
 as a standby must save an old block for that point. The standby gives the point up, and `vm recover` fails once the drive is sound again.
 
     owner     the standby has been promoted, and it is its guest's write that must save the old block
-    run       the drive recovers, except for a run of sectors where that block was put, and the standby must then go on
+    run       the drive refuses for good, but only a run of sectors where that block is put, and the standby must then go on
     reads     the drive takes writes, but for a few seconds it cannot read a block of the standby's journal
     control   the drive refuses nothing"""
 from bad_sectors import Drive, make_unreadable, spoil
@@ -25,8 +25,15 @@ def refuse_new_data():
     first = drive.place(filler, at)
     sp.run(['fallocate', '--punch-hole', '-o', str(at), '-l', '64M', filler], check=True); sp.run(['sync', '-f', filler], check=True)
     drive['bad_start'] = first; drive['bad_end'] = (first + 64 * MIB) * is_faulty
+if 'run' in sys.argv:
+    # A restart gives the pin its layer, whose list the drive would otherwise refuse before any old block.
+    kill('cedar'); agent('cedar'); assert until(lambda: glob.glob(f'{directory}/layer.?'), 30); current('root')
 assert write(0)
-if is_owner:
+if 'run' in sys.argv:
+    assert until(lambda: os.path.getsize(f'{directory}/layer.0'), 30); time.sleep(2)
+    place = drive.place(f'{directory}/layer.0', 4096) + 4096
+    drive['bad_start'], drive['bad_end'] = place, place + 128 * 1024; assert write(1000)
+elif is_owner:
     agents['cedar']['p'].send_signal(signal.SIGSTOP); refuse_new_data(); agents['cedar']['p'].send_signal(signal.SIGCONT)
     threading.Thread(target=write, args=[1000], daemon=True).start()
 else:
@@ -41,9 +48,6 @@ if 'reads' in sys.argv: assert until(lambda: 'Input/output' in log('cedar') or '
 else: assert not is_faulty or until(lambda: drive['hits'], 60), 'no write was refused'
 time.sleep(3)
 if 'run' in sys.argv:
-    place = drive.place(glob.glob(f'{directory}/undo.?')[0], 0)
-    drive['bad_start'], drive['bad_end'] = max(drive['bad_start'], place - 64 * 1024), place + 64 * 1024
-    os.remove(f'{drive.dir}/filler')
     is_sound = until(lambda: write(2000) and (run('disk verify root')[0] == 0), 45, 1)
     if not is_sound: verdict(True, f'a run of bad sectors stops the standby for good: {standby("root").get("error")}', '')
 elif 'reads' in sys.argv: drive['unreadable'] = 0

@@ -19,6 +19,7 @@ thread_local! {
     static CURRENT: Cell<Drives> = Cell::default();
     static HAS_CHECKSUMS: Cell<bool> = Cell::default();
     static IS_UPGRADING: Cell<bool> = Cell::default();
+    static HAS_KEPT_BACKUPS: Cell<bool> = Cell::default();
     static SPOILT: RefCell<BTreeSet<String>> = RefCell::default();
 }
 
@@ -44,6 +45,18 @@ pub(crate) fn allows_newest_format() -> bool {
 
 pub(crate) fn has_checksums() -> bool {
     HAS_CHECKSUMS.get()
+}
+
+/// Runs `history` so that most of its frozen views become backups that outlast their agents.
+pub fn with_kept_backups<T>(history: impl FnOnce() -> T) -> T {
+    let outer = HAS_KEPT_BACKUPS.replace(true);
+    let result = history();
+    HAS_KEPT_BACKUPS.set(outer);
+    result
+}
+
+pub(crate) fn has_kept_backups() -> bool {
+    HAS_KEPT_BACKUPS.get()
 }
 
 impl Drives {

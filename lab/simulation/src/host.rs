@@ -11,6 +11,7 @@ use crate::agent::Agent;
 use crate::disk::{Disk, Fault, Files, IMAGE};
 use crate::drives::Drives;
 use crate::guest::{Guest, Stamps, expect_equal, stamps_of};
+use crate::kept_backups::{KeptBackups, any_terms};
 
 /// This is a judgement of what the logs of a simulated disk need, a few times over.
 const RESERVE_BYTES: u64 = 4 << 20;
@@ -26,6 +27,7 @@ pub(crate) struct Host {
     pub size_bytes: u64,
     /// The open frozen views, each with the content that it saw first.
     pub readers: Vec<(Arc<FrozenView>, Stamps)>,
+    pub backups: KeptBackups,
     /// The newest recovery point that this standby has reported as durable.
     pub promised: Position,
     /// The state of the device to which a later step may roll it back.
@@ -178,6 +180,7 @@ impl Host {
             volume,
             size_bytes,
             readers: Vec::new(),
+            backups: KeptBackups::default(),
             promised: Position::default(),
             saved_state: None,
             when_retired: None,
@@ -201,6 +204,7 @@ impl Host {
         self.agent = Agent::new(&volume);
         self.volume = volume;
         self.reserve = reserve;
+        self.restore_backups();
         losses
     }
 
@@ -239,7 +243,11 @@ impl Host {
     /// Opens a frozen view of the standby's recovery point, and checks that it sees the disk as
     /// it was at that point.
     pub(crate) fn open_frozen_view(&mut self, guest: &Guest, pinned_bytes_max: u64) {
-        let Ok(Some(reader)) = self.volume.replica().open_frozen_view(pinned_bytes_max) else {
+        let Ok(Some(reader)) = self
+            .volume
+            .replica()
+            .open_frozen_view(any_terms(pinned_bytes_max))
+        else {
             return;
         };
         let Some(found) = self.read(&reader) else {
@@ -252,7 +260,7 @@ impl Host {
             "a durable point is kept: {}",
             self.promised
         );
-        self.readers.push((reader, found));
+        self.add_reader(reader, found);
     }
 
     /// Checks that every frozen view still sees what it saw first.

@@ -39,6 +39,7 @@ mod drives;
 mod failover;
 mod guest;
 mod host;
+mod kept_backups;
 mod lanes;
 mod random;
 mod registry;
@@ -48,7 +49,7 @@ mod vm;
 mod world;
 
 pub use disk::{BadSector, Disk, Fault, SavedDirectory, SavedImage, SilentFault, interleaved};
-pub use drives::{Drives, while_upgrading, with_checksums};
+pub use drives::{Drives, while_upgrading, with_checksums, with_kept_backups};
 pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{

@@ -569,9 +569,7 @@ impl World {
         disk.crash(Fault::Kill);
         let mut files = disk.list();
         files.retain(|(name, length)| {
-            let holds_data = [IMAGE, "spill", "undo.0", "undo.1", "undo.2"]
-                .iter()
-                .any(|data| name == *data);
+            let holds_data = [IMAGE, "spill"].iter().any(|data| name == *data);
             *length > 0 && !holds_data && name != RESERVE_FILE
         });
         let (name, length) = &files[fastrand::usize(..files.len())];
@@ -598,8 +596,8 @@ impl World {
         disk.crash(Fault::Kill);
         let (path, _) = &files[fastrand::usize(..files.len())];
         let name = path.to_string_lossy();
-        // Like the image, these have no checksums.
-        let how = match ["spill", "undo.0", "undo.1", "undo.2"].contains(&&*name) {
+        // Like the image, this has no checksums.
+        let how = match name == "spill" {
             true => BadSector::Unreadable,
             false => any(&[BadSector::Unreadable, BadSector::Erased]),
         };

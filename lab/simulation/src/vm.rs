@@ -15,6 +15,7 @@ use tidewater_volume::{StandbyGroup, take_cut};
 use crate::disk::{BadSector, Fault, IMAGE};
 use crate::drives::Drives;
 use crate::guest::{Stamps, expect_equal};
+use crate::kept_backups::any_terms;
 use crate::random::{Action, any, random_world_for, take_steps};
 use crate::tolerate;
 use crate::world::{Peer, World};
@@ -141,7 +142,10 @@ impl Vm {
     /// Checks the common point against the disks' contents at its cut. The readers stay open, and each
     /// world later checks that they have not changed.
     fn read_common_point(&mut self) {
-        let Ok(Some(point)) = self.group().open(|_| true, any(&[16 << 10, u64::MAX])) else {
+        let Ok(Some(point)) = self
+            .group()
+            .open(|_| true, any_terms(any(&[16 << 10, u64::MAX])))
+        else {
             return;
         };
         assert_eq!(
@@ -165,7 +169,7 @@ impl Vm {
                 expected,
                 "a common point equals the disks at one instant",
             );
-            standby.readers.push((reader, found));
+            standby.add_reader(reader, found);
             Some(())
         });
         self.images += u64::from(were_read.iter().all(Option::is_some));

@@ -160,7 +160,7 @@ fn a_large_trim_leaves_little_to_be_saved_while_later_requests_wait() {
     });
     volume.become_owner_with(true).unwrap();
     volume.track(|_| Ok(())).unwrap();
-    let saved_bytes = || disk.used_bytes(Path::new("undo.0")).len() as u64;
+    let saved_bytes = || disk.used_bytes(Path::new("layer.0")).len() as u64;
     let trim = WriteOp::zero(0..SIZE_BYTES);
     volume.write_blocking(&trim).unwrap();
     let before = saved_bytes();
@@ -170,7 +170,39 @@ fn a_large_trim_leaves_little_to_be_saved_while_later_requests_wait() {
     assert!(check_cut(&volume));
 }
 
-/// Returns a standby whose pin has an undo file, and whose journal holds a write that must be saved there.
+#[test]
+fn a_cut_survives_its_conversion_for_the_previous_release_and_back() {
+    seeds(0..300, || {
+        let (disk, mut volume) = winner();
+        for round in 0..4 {
+            serve(&volume, fastrand::bool()).unwrap();
+            volume.expect_earlier_release();
+            let crash = [Fault::Kill, Fault::PowerCut][fastrand::usize(..2)];
+            disk.arm(
+                crash,
+                if round == 0 {
+                    u32::MAX
+                } else {
+                    fastrand::u32(..200)
+                },
+            );
+            volume.close().ok();
+            let has = |name: &str| disk.list().iter().any(|(it, _)| it == name);
+            assert!(disk.is_down() || (has("undo.0") && !has("layer.0") && !has("history")));
+            disk.crash(crash);
+            disk.restart();
+            disk.arm(crash, fastrand::u32(..200));
+            Volume::open(Arc::new(disk.clone())).ok();
+            disk.crash(crash);
+            disk.restart();
+            volume = Arc::new(Volume::open(Arc::new(disk.clone())).unwrap().unwrap());
+            assert!(check_cut(&volume), "the cut was lost");
+            assert!(!has("undo.0") && !has("layer.1"));
+        }
+    });
+}
+
+/// Returns a standby whose pin has a layer, and whose journal holds a write that must be saved there.
 fn standby_about_to_save() -> (Disk, Arc<Volume>) {
     let (disk, volume) = standby_with(Limits::default());
     volume.replica().reset_to_last_point().unwrap();
@@ -182,7 +214,7 @@ fn standby_about_to_save() -> (Disk, Arc<Volume>) {
 #[test]
 fn a_standby_keeps_its_cut_while_its_drive_refuses_writes() {
     let (disk, volume) = standby_about_to_save();
-    disk.refuse_writes(Path::new("undo.0"), true);
+    disk.refuse_writes(Path::new("layer.0"), true);
     for _ in 0..3 {
         let folded = volume.replica().reset_to_last_point();
         assert!(
@@ -190,15 +222,16 @@ fn a_standby_keeps_its_cut_while_its_drive_refuses_writes() {
             "a block was overwritten without being saved"
         );
     }
-    disk.refuse_writes(Path::new("undo.0"), false);
+    disk.refuse_writes(Path::new("layer.0"), false);
     volume.replica().reset_to_last_point().unwrap();
     assert!(check_cut(&volume), "the cut was lost");
 }
 
 #[test]
-fn a_standby_keeps_its_cut_and_goes_on_past_an_unwritable_sector_in_its_undo_file() {
+fn a_standby_keeps_its_cut_and_goes_on_past_an_unwritable_sector_in_its_layer() {
     let (disk, volume) = standby_about_to_save();
-    disk.spoil(Path::new("undo.0"), 1, BadSector::Unwritable);
+    // The first saved block is in block 1, after the head.
+    disk.spoil(Path::new("layer.0"), 2, BadSector::Unwritable);
     volume.replica().reset_to_last_point().unwrap();
     assert!(check_cut(&volume), "the cut was lost");
 }
@@ -226,14 +259,14 @@ fn an_owner_keeps_its_cut_while_its_drive_refuses_writes() {
 }
 
 #[test]
-fn a_refused_undo_file_is_not_taken_for_a_bad_sector_of_the_image() {
+fn a_refused_layer_is_not_taken_for_a_bad_sector_of_the_image() {
     let (disk, volume) = owner_about_to_save();
     volume.track(|_| Ok(())).unwrap();
     volume.write_blocking(&write(0, BLOCK_BYTES, 8)).unwrap();
     volume.flush().unwrap();
     (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
     let refuse_new_data = |refuses| {
-        disk.refuse_writes(Path::new("undo.0"), refuses);
+        disk.refuse_writes(Path::new("layer.0"), refuses);
         disk.refuse_writes_to_new_files(refuses);
     };
 
@@ -266,9 +299,9 @@ fn one_error_does_not_cost_an_owner_its_cut() {
 }
 
 #[test]
-fn an_undo_file_that_alone_refuses_writes_does_not_stop_a_guest() {
+fn a_layer_that_alone_refuses_writes_does_not_stop_a_guest() {
     let (disk, volume) = owner_about_to_save();
-    disk.refuse_writes(Path::new("undo.0"), true);
+    disk.refuse_writes(Path::new("layer.0"), true);
     (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
     assert!(!check_cut(&volume));
 }
@@ -305,12 +338,17 @@ fn an_old_block_that_stays_unreadable_does_not_stop_a_guest() {
 
 /// Makes one block of each of a standby's files unreadable in turn. `go_on` must then read that block.
 fn with_each_file_unreadable(go_on: impl Fn(Disk, Arc<Volume>)) {
-    // The log repairs any one block.
-    for (name, blocks) in [("image", 1..2), ("standby.0", 1..3), ("undo.0.index", 0..1)] {
+    // The log repairs any one block, and a layer has each head twice.
+    for (name, blocks) in [
+        ("image", &[1][..]),
+        ("standby.0", &[1, 2]),
+        ("layer.0", &[0, 257]),
+    ] {
         println!("the blocks {blocks:?} of {name} are unreadable");
         let (disk, volume) = standby_about_to_save();
         disk.set_unreadable_time(Duration::MAX);
-        blocks.for_each(|block| disk.spoil(Path::new(name), block, BadSector::Unreadable));
+        (blocks.iter())
+            .for_each(|block| disk.spoil(Path::new(name), *block, BadSector::Unreadable));
         go_on(disk, volume);
     }
 }

@@ -8,7 +8,7 @@ use tidewater_simulation::{
     Drives, explore, explore_backlogs_ahead, explore_backups, explore_common_points,
     explore_early_writes, explore_failover, explore_growth, explore_owner_rollback,
     explore_pipelining, explore_preparation, explore_returns, seeds, while_upgrading,
-    with_checksums,
+    with_checksums, with_kept_backups,
 };
 
 #[test]
@@ -54,6 +54,24 @@ fn a_sync_standby_takes_over_with_every_write_that_it_promised() {
 #[test]
 fn incremental_backups_restore_the_disk_through_random_faults() {
     seeds(0..1500, explore_backups);
+}
+
+#[test]
+fn a_backup_that_outlasts_its_agent_stays_at_its_instant() {
+    let histories: [fn(); 6] = [
+        explore,
+        explore_backups,
+        explore_growth,
+        explore_returns,
+        explore_owner_rollback,
+        || _ = explore_common_points(),
+    ];
+    for history in histories {
+        seeds(0..300, || with_kept_backups(history));
+        seeds(0..100, || {
+            drop(with_kept_backups(|| Drives::WithBadSectors.run(history)))
+        });
+    }
 }
 
 #[test]
@@ -132,7 +150,7 @@ fn a_bad_sector_in_any_kind_of_file_breaks_no_promise() {
     let spoilt = spoilt.into_inner().unwrap();
     println!("these had bad sectors: {spoilt:?}");
     let kinds = "image identity state doubt log intents standby spill spill.index early \
-        changes pins undo undo.index";
+        changes pins history layer";
     for kind in kinds.split(' ') {
         let is_replay = std::env::var_os("TIDEWATER_SEEDS").is_some();
         assert!(

@@ -75,7 +75,7 @@ impl Directory for Small {
     fn free_bytes(&self) -> io::Result<u64> {
         let mut used_bytes = 0;
         for disk in self.all.lock().unwrap().iter() {
-            for name in ["image", "standby.0", "standby.1", "spill", "undo.0"] {
+            for name in ["image", "standby.0", "standby.1", "spill", "layer.0"] {
                 let file = disk.open(name.as_ref())?;
                 used_bytes += file.map_or(Ok(0), |file| file.allocated_bytes())?;
             }
@@ -293,7 +293,7 @@ fn the_readers_of_a_disk_share_one_limit_on_old_data() {
 #[test]
 fn the_disk_whose_readers_use_most_of_the_hosts_memory_loses_them() {
     let budget = Arc::new(ReaderBudget::with_memory(MIB));
-    let trimmed_with_readers = |disk, readers, trims| {
+    let written_with_readers = |disk, readers, writes| {
         let volume = standby(Arc::new(Disk::default()), 64 << 30);
         let open = |_| {
             volume
@@ -304,15 +304,18 @@ fn the_disk_whose_readers_use_most_of_the_hosts_memory_loses_them() {
         };
         let readers = Vec::from_iter((0..readers).map(open));
         (readers.iter()).for_each(|reader| budget.admit(DiskId::from_u128(disk), reader));
-        let trim = |number: u64| WriteOp::zero(number * 64 * MIB..number * 64 * MIB + 4096);
-        (volume.replica().apply_all((0..trims).map(trim).collect())).unwrap();
+        let write = |number: u64| WriteOp::Data {
+            offset: number * 64 * MIB,
+            data: vec![1; 512].into(),
+        };
+        (volume.replica().apply_all((0..writes).map(write).collect())).unwrap();
         volume.replica().seal_point(point(1), true).unwrap();
         volume.replica().fold_all().unwrap();
         readers
     };
-    // A reader takes 2 KiB for each of these trims.
-    let modest = trimmed_with_readers(1, 1, 200);
-    let greedy = trimmed_with_readers(2, 16, 100);
+    // A reader takes 2 KiB for each of these writes.
+    let modest = written_with_readers(1, 1, 200);
+    let greedy = written_with_readers(2, 16, 100);
     assert_eq!(modest[0].failure(), None);
     let connected = greedy.iter().filter(|reader| reader.failure().is_none());
     assert_eq!(connected.count(), 2);

@@ -63,7 +63,7 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::IoStats(copy) => io_stats(&host, copy),
         HostTask::GuestStats(disk) => Ok(guest_stats(&host, disk)),
         HostTask::BeginBackup { id, owners } => begin_backup(&host, id, &owners).await,
-        HostTask::CheckBackup(copy, id) => check_backup(&host, copy, id),
+        HostTask::CheckBackup(copy, id) => check_backup(&host, copy, id).await,
         HostTask::CloseBackup(copy, id) => close_backup(&host, copy, id).await,
     };
     if let Some(slot) = host.host_tasks.lock().get_mut(&id) {
@@ -194,7 +194,10 @@ async fn begin_backup(
     })
 }
 
-fn check_backup(host: &Host, copy: CopyId, id: BackupId) -> Result<Verified, HostTaskError> {
+async fn check_backup(host: &Host, copy: CopyId, id: BackupId) -> Result<Verified, HostTaskError> {
+    if host.copy(copy).is_none() {
+        crate::host::drive_watch::await_opened(&host.disks()).await;
+    }
     host.copy(copy).ok_or(BackupError::Gone)?.open_backup(id)?;
     Ok(Verified::default())
 }

@@ -10,7 +10,7 @@ use super::handle::LocalCopy;
 
 impl LocalCopy {
     /// Lets the other standbys of the VM find this copy, if `record` makes it one of them. A copy that no
-    /// longer needs a common point releases its pins, whose undo files would otherwise keep growing. A provisional
+    /// longer needs a common point releases its pins, whose layers would otherwise keep growing. A provisional
     /// record may only have forgotten that need, and nothing is written under it.
     pub(super) fn reconcile_common_point(&self, record: &DiskRecord) {
         let is_member =

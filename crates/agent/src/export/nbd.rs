@@ -134,6 +134,12 @@ impl tidewater_nbd::Exports for Exports {
         check_name(peer.identity(), &name).map_err(Refusal::Forbidden)?;
         let mut presence = None;
         let (kind, thread_group) = if let Some(id) = backup {
+            let starting = || {
+                Refusal::Unavailable(format!(
+                    "{name} is not ready here; is a controller in reach?"
+                ))
+            };
+            (timeout(TIMEOUT, self.await_exporter(&name, id)).await).map_err(|_| starting())?;
             let (device, group) = self.find_backup(&name, id, peer)?;
             (Kind::Backup(device), group)
         } else if follows {
@@ -230,6 +236,17 @@ impl Exports {
         admit(&self.0.context, peer.identity(), record).map_err(Refusal::Forbidden)
     }
 
+    /// Waits until an agent that is starting has opened the copy that exports backup `id`, if it has that.
+    async fn await_exporter(&self, name: &DiskName, id: BackupId) {
+        self.0.await_record(name).await;
+        if let Some((disk, record)) = self.find(name)
+            && let Some(at) = record.backup(id).and_then(|it| it.exporter())
+            && at.host == *self.0.context.name()
+        {
+            disk.await_copy(at.copy).await;
+        }
+    }
+
     /// Returns a backup that one of this host's copies of the disk exports, with its group of threads.
     fn find_backup(
         &self,
@@ -253,7 +270,7 @@ impl Exports {
             }
         }
         Err(Refusal::NotFound(format!(
-            "this backup of {name} has been ended, or was given up when its copy was closed"
+            "this backup of {name} has been ended, or has been given up"
         )))
     }
 

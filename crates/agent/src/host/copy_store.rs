@@ -185,7 +185,8 @@ impl CopyStore {
             }
             pass_on_overwritten(&old, &directory);
             // A successor without a recovery point discards these, because it cannot trust the image.
-            for name in tidewater_volume::pin_files().chain(tidewater_volume::CHECKSUM_FILES) {
+            let checksums = tidewater_volume::CHECKSUM_FILES.map(Into::into);
+            for name in tidewater_volume::pin_files(&old)?.iter().chain(&checksums) {
                 if old.0.join(name).try_exists()? {
                     fs::rename(old.0.join(name), directory.0.join(name))?;
                 }

@@ -337,6 +337,9 @@ impl Disk {
         migration: Migration,
         to: &mut Destination,
     ) -> io::Result<()> {
+        // Their layers would have to be copied while the guest waits.
+        let volume = Arc::clone(&old.volume);
+        unblock(move || volume.give_up_backups("its copy has moved to another drive")).await;
         let closed = copy::stop(old).await.map_err(io::Error::other);
         let is_closed = closed.is_ok();
         let finished = match closed {

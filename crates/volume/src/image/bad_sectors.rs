@@ -74,7 +74,7 @@ impl Image {
     /// Makes as much of `writes` as the drive takes, after it has refused them together. Returns the parts
     /// that the image still lacks, each of which lies within one block. It blocks.
     pub(crate) fn apply_around_bad_sectors(&self, writes: &[WriteOp]) -> io::Result<Vec<WriteOp>> {
-        // What the drive refused may have been the saving of their old blocks for a pin.
+        // What the drive refused may have been the saving of their old blocks.
         self.preserve(writes)?;
         let mut lacking = Vec::new();
         for write in net_effect(writes) {
@@ -105,18 +105,6 @@ impl Image {
             write.overlay(&mut wanted, write.bytes().start);
             found[..] == wanted
         })
-    }
-
-    /// Frees the whole blocks in `bytes`, also those that only look like holes because their first write failed.
-    pub(crate) fn free_blocks(&self, bytes: ByteRange) -> io::Result<()> {
-        self.check()?;
-        let blocks = whole_blocks_in(&bytes);
-        if blocks.is_empty() {
-            return Ok(());
-        }
-        let result = self.punch(blocks);
-        self.write_count.fetch_add(1, Ordering::Release);
-        result
     }
 
     /// Writes the block at `offset` to another place on the drive. Its old contents go first, so `data`

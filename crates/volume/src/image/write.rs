@@ -3,7 +3,7 @@
 //! Invariant: before a block changes, its old contents have been preserved, and the log of checksums calls it open.
 //! Suppose that an owner applies a batch with a write to block 7 and a trim of block 9. [`Image::write`] takes these steps:
 //!
-//! 1. It shows both to the [`Preserver`], if there is one, which saves the two blocks.
+//! 1. It shows both to the [`History`](crate::history::History), which saves the two blocks if any earlier instant needs them.
 //! 2. It secures the [`Room`] that the caller has asked for.
 //! 3. It opens both blocks in the checksums. That takes a sync, unless a log's record lists them.
 //! 4. It makes the trim, and then gives the drive the data, many requests at once.
@@ -12,8 +12,8 @@
 //! [`Image::try_write`] is the last step alone, and refuses a write for which any other has work to do.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -23,7 +23,6 @@ use futures_util::stream::FuturesUnordered;
 use super::{Image, WriteDepth};
 use crate::checksums::{Intent, Listing};
 use crate::drive_queue::CopyQueue;
-use crate::error::VolumeError;
 use crate::storage::{Access, Operation, Word, file_clock, is_out_of_space, unblock};
 use crate::units::{BlockRange, ByteRange};
 use crate::write_op::{WriteOp, net_effect};
@@ -34,12 +33,6 @@ const WRITE_DEPTH_BYTES: u64 = 4 << 20;
 const JOINED_BYTES_MAX: u64 = 1 << 20;
 /// A quarter of what the kernel takes in one call.
 const JOINED_PARTS_MAX: usize = 256;
-
-/// Keeps what an owner's writes overwrite.
-pub(crate) trait Preserver: Send + Sync {
-    /// Saves what `writes` are about to change. They must not be made after an error. It blocks.
-    fn preserve(&self, writes: &[WriteOp]) -> io::Result<()>;
-}
 
 /// The space that a batch may take on its file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +54,6 @@ pub(crate) struct WriteBatch<'a> {
     opens_regions: bool,
     /// The durable records of a log that have these writes, and can stand for their opening.
     records: Option<Listing>,
-    is_preserved: bool,
     turns: Option<&'a CopyQueue>,
     depth: Option<&'a WriteDepth>,
     on_written: Option<&'a mut (dyn FnMut(u64) + Send)>,
@@ -74,7 +66,6 @@ impl<'a> WriteBatch<'a> {
             writes,
             opens_regions: false,
             records: None,
-            is_preserved: false,
             turns: None,
             depth: None,
             on_written: None,
@@ -115,14 +106,6 @@ impl<'a> WriteBatch<'a> {
             ..self
         }
     }
-
-    /// Says that the caller is itself the [`Preserver`], and has saved the old blocks.
-    pub(crate) fn preserved(self) -> Self {
-        Self {
-            is_preserved: true,
-            ..self
-        }
-    }
 }
 
 impl Image {
@@ -133,7 +116,7 @@ impl Image {
         batch: WriteBatch<'_>,
         room: Room,
     ) -> io::Result<()> {
-        let preserves = !batch.is_preserved && self.has_preserver();
+        let preserves = self.must_preserve(batch.writes);
         if preserves || room == Room::Spare {
             let (image, writes) = (Arc::clone(self), batch.writes.to_vec());
             unblock(move || {
@@ -172,38 +155,20 @@ impl Image {
         write: &WriteOp,
     ) -> io::Result<impl Future<Output = io::Result<()>>> {
         let is_crowded = self.checksums.as_ref().is_some_and(|it| it.is_crowded());
-        let is_ready = self.reserve.is_whole() && !self.has_preserver() && !is_crowded;
+        let is_ready = self.reserve.is_whole()
+            && !self.must_preserve(std::slice::from_ref(write))
+            && !is_crowded;
         let data = write.data().filter(|_| is_ready);
         let data = data.ok_or(io::ErrorKind::WouldBlock)?;
         Ok(self.queue_write(write.bytes().start, vec![data.clone()]))
     }
 
-    /// Shows an owner's writes to `preserver` before they are made. To set one, no write may be under way.
-    pub(crate) fn set_preserver(&self, preserver: Option<Weak<dyn Preserver>>) {
-        *self.preserver.lock() = preserver;
-    }
-
-    /// Whether a write must first be shown to a [`Preserver`].
-    pub(crate) fn has_preserver(&self) -> bool {
-        self.preserver.lock().is_some()
-    }
-
-    /// Shows the [`Preserver`] the first `step_bytes` of a coming trim of `bytes` that begin with data, and
-    /// returns the rest of the trim. The image does not change. It blocks.
-    pub(crate) fn preserve_part(&self, bytes: ByteRange, step_bytes: u64) -> io::Result<ByteRange> {
-        let Some(data) = self.data_in(bytes.clone()).next().transpose()? else {
-            return Ok(bytes.end..bytes.end);
-        };
-        let end = bytes.end.min(data.start + step_bytes);
-        self.preserve(&[WriteOp::zero(data.start..end)])?;
-        Ok(end..bytes.end)
+    fn must_preserve(&self, writes: &[WriteOp]) -> bool {
+        (self.history.as_ref()).is_some_and(|it| it.is_touched_by(writes))
     }
 
     pub(super) fn preserve(&self, writes: &[WriteOp]) -> io::Result<()> {
-        let Some(preserver) = self.preserver.lock().clone() else {
-            return Ok(());
-        };
-        (preserver.upgrade().ok_or(VolumeError::Closed)?).preserve(writes)
+        (self.history.as_ref()).map_or(Ok(()), |it| it.preserve(self, writes))
     }
 
     /// Has any checksums open the blocks or the regions of `writes`, which must end before the result is dropped.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::MutexGuard;
 use tidewater_ownership::{Cut, DiskId, PINS_MAX, PinTable};
 
-use super::frozen_view::FrozenView;
+use crate::history::{FrozenView, Terms};
 use crate::volume::Volume;
 
 /// The standbys of all the disks that are protected as a unit. They are on one host.
@@ -47,12 +47,13 @@ impl StandbyGroup {
     }
 
     /// Opens the common point on each standby whose disk is `wanted`. It blocks. A reader is disconnected
-    /// once more than `pinned_bytes_max` of old data would have to be kept for it.
+    /// once more old data would have to be kept for it than its `terms` allow.
     pub fn open(
         &self,
         wanted: impl Fn(DiskId) -> bool,
-        pinned_bytes_max: u64,
+        terms: impl Into<Terms>,
     ) -> io::Result<Option<CommonPoint>> {
+        let terms = terms.into();
         let _locks = self.lock();
         // A cut that was pinned later would change the common point of standbys that have no stream.
         let Some(cut) = self.advance_while_locked()? else {
@@ -61,7 +62,7 @@ impl StandbyGroup {
         let mut readers = BTreeMap::new();
         let is_opened = |(disk, _): &(&DiskId, _)| wanted(**disk) && cut.disks.contains(disk);
         for (disk, volume) in self.0.iter().filter(is_opened) {
-            let Some(reader) = volume.replica().open_cut(cut.id, pinned_bytes_max)? else {
+            let Some(reader) = volume.replica().open_cut(cut.id, terms)? else {
                 return Ok(None);
             };
             readers.insert(*disk, reader);
@@ -87,7 +88,7 @@ impl StandbyGroup {
                 };
                 if let Some(cut) =
                     last.filter(|cut| cut.disks.contains(&disk) && is_pinned_by_all(cut))
-                    && let Some(reader) = replica.open_cut(cut.id, pinned_bytes_max)?
+                    && let Some(reader) = replica.open_cut(cut.id, pinned_bytes_max.into())?
                 {
                     return Ok(Some(reader));
                 }

@@ -16,23 +16,17 @@
 //! [`pins`]. A [`StandbyGroup`] moves that instant on, and opens it for readers.
 
 mod change_log;
-mod frozen_view;
 mod group;
 mod log;
-mod patience;
 mod pins;
-mod reader_budget;
 mod spill;
 mod standby;
 mod tail;
 
 pub use change_log::StandbyChanges;
-pub(crate) use frozen_view::CopyOnWriteImage;
-pub use frozen_view::FrozenView;
 pub use group::{CommonPoint, StandbyGroup};
 pub(crate) use log::blocks_from;
 pub use pins::pin_files;
 pub(crate) use pins::remove_pins;
-pub use reader_budget::{READERS_BYTES_MAX, ReaderBudget};
 pub use standby::{Replica, is_unreadable};
 pub use tail::Tail;

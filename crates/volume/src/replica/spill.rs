@@ -18,7 +18,7 @@ use crate::checksums::sums_of;
 use crate::error::Corruption;
 use crate::image::{Image, Room, WriteBatch};
 use crate::state::Staging;
-use crate::storage::{Directory, Mismatch, Reader, Writer, sync_and_evict};
+use crate::storage::{Directory, Reader, Writer, sync_and_evict};
 use crate::units::{
     BLOCK_BYTES, BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, in_memory,
     overlap, within,
@@ -287,13 +287,6 @@ impl Spill {
         Ok(())
     }
 
-    /// Like [`Spill::put_all`], after the drive has refused `writes`. Their blocks are freed first, so that the
-    /// file system can choose other sectors. None of them may be staged already.
-    pub(super) fn put_all_elsewhere(&mut self, writes: &[WriteOp]) -> io::Result<()> {
-        (writes.iter()).try_for_each(|write| self.data.free_blocks(write.bytes()))?;
-        self.put_all(writes)
-    }
-
     /// Returns the first run of staged blocks among `blocks`.
     pub(super) fn first_present_in(&self, blocks: BlockRange) -> Option<BlockRange> {
         self.present.next_run(blocks)
@@ -302,15 +295,6 @@ impl Spill {
     /// Puts the staged blocks over `buffer`, which holds the image from `offset` on. They are not checked, because one
     /// that was being rewritten at a crash may be sound and fail its checksum. A comparison judges them by their contents.
     pub(super) fn overlay(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.put_over(buffer, offset, false)
-    }
-
-    /// Like [`Spill::overlay`], for a spill whose blocks are never rewritten. A damaged one fails as a bad sector does.
-    pub(super) fn overlay_checked(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.put_over(buffer, offset, true)
-    }
-
-    fn put_over(&self, buffer: &mut [u8], offset: u64, checks: bool) -> io::Result<()> {
         self.data.check_readable()?;
         let bytes = offset..offset + buffer.len() as u64;
         for run in self.present.runs(BlockRange::covering(bytes.clone())) {
@@ -318,9 +302,6 @@ impl Spill {
                 continue;
             };
             let staged = self.data.read_shared(self.bytes(run))?;
-            if checks && self.first_wrong(run.start, &staged)?.is_some() {
-                return Err(io::Error::other(Mismatch));
-            }
             let staged = &staged[within(&shared, run.start * BLOCK_BYTES)];
             buffer[within(&shared, offset)].copy_from_slice(staged);
         }

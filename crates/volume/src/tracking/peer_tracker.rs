@@ -1,7 +1,7 @@
 //! Chooses the next blocks to copy from a peer's backlog, and reads them from the image.
 
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
@@ -13,8 +13,8 @@ use tokio::sync::Notify;
 use super::backlog::Backlog;
 use super::cut::CutInbox;
 use crate::drive_queue::CopyQueue;
+use crate::history::FrozenView;
 use crate::image::Image;
-use crate::replica::FrozenView;
 use crate::storage::{Access, unblock};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, pieces};
 use crate::write_op::WriteOp;
@@ -43,8 +43,6 @@ pub struct PeerTracker {
     backlog: Mutex<Backlog>,
     /// This too is shared with the backlog.
     pub(super) cut_inbox: CutInbox,
-    /// The frozen view of the backlog's latest instant, for as long as any block may be read from it.
-    pub(super) frozen_view: Mutex<Weak<FrozenView>>,
     /// The last extent of data that the first pass found. It only saves searching for it again.
     extent: Mutex<BlockRange>,
     /// What [`PeerTracker::map`] last returned.
@@ -98,7 +96,6 @@ impl PeerTracker {
             image: Arc::clone(image),
             cut_inbox: backlog.cut_inbox(),
             backlog: backlog.into(),
-            frozen_view: Mutex::default(),
             extent: Mutex::default(),
             last_map: Mutex::default(),
             changed: Notify::new(),
@@ -313,7 +310,7 @@ impl PeerTracker {
         for mut write in self.read_data(copy_batch, turns).await? {
             let bytes = write.bytes();
             if let WriteOp::Data { data, .. } = &mut write
-                && frozen_view.saved_in(&bytes).next().is_some()
+                && frozen_view.first_old_data_in(&bytes)?.is_some()
             {
                 let frozen_view = Arc::clone(frozen_view);
                 let saved = unblock(move || frozen_view.read_with_marks(bytes)).await;

@@ -23,7 +23,8 @@ use tidewater_ownership::{BackupId, CopyId, Position};
 
 use super::Volume;
 use crate::error::VolumeError;
-use crate::replica::{FrozenView, StandbyChanges};
+use crate::history::{FrozenView, Terms};
+use crate::replica::StandbyChanges;
 use crate::tracking::{PeerTracker, ResumeState, Tracker};
 use crate::units::{BlockBitmap, BlockRange, ByteRange, PackedBlocks, block_count, overlap};
 
@@ -151,12 +152,12 @@ impl Volume {
     }
 
     /// Opens a reader of this owner's disk as it is now. Each block that the guest overwrites is first
-    /// saved for the reader, which is disconnected once that would take more than `pinned_bytes_max`.
+    /// saved for the reader, which is disconnected once that would take more than its `terms` allow.
     ///
     /// Writes are tracked for as long as the reader is connected. Call
     /// [`Volume::stop_tracking_if_unused`] after it has gone. It blocks.
-    pub fn open_owner_view(&self, pinned_bytes_max: u64) -> io::Result<Arc<FrozenView>> {
-        self.track(|tracker| tracker.open_frozen_view(pinned_bytes_max))
+    pub fn open_owner_view(&self, terms: impl Into<Terms>) -> io::Result<Arc<FrozenView>> {
+        self.track(|tracker| tracker.open_frozen_view(terms.into()))
     }
 
     /// Like [`Volume::open_owner_view`], but returns `None` unless the gate is open. No handoff can
@@ -173,21 +174,21 @@ impl Volume {
     /// If there are several, their guests' writes wait until the staged ones have reached the images.
     pub fn open_owner_views(
         volumes: &[Arc<Self>],
-        pinned_bytes_max: u64,
+        terms: impl Into<Terms>,
     ) -> io::Result<Vec<Arc<FrozenView>>> {
         if let [volume] = volumes {
-            return Ok(vec![volume.open_owner_view(pinned_bytes_max)?]);
+            return Ok(vec![volume.open_owner_view(terms)?]);
         }
         let trackers: Option<Vec<_>> = volumes.iter().map(|volume| volume.tracker()).collect();
         let trackers = trackers.ok_or(VolumeError::TrackingStopped)?;
-        Tracker::open_frozen_views(&trackers, pinned_bytes_max)
+        Tracker::open_frozen_views(&trackers, terms.into())
     }
 }
 
 /// The blocks that a backup's export marks as changed.
 #[derive(Debug)]
 pub struct ChangedBlocks {
-    blocks: BlockBitmap,
+    pub(super) blocks: BlockBitmap,
     size_bytes: u64,
 }
 

@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use bytes::Bytes;
 use tidewater_device::{Buffer, Error, Extent, Reply, Request};
@@ -339,15 +340,14 @@ impl Volume {
         self.write_with(Staging::OnThisThread, write).await
     }
 
-    /// Saves in steps what frozen views and a promoted copy's pins need of `bytes`. Once the trim is staged, every later write
+    /// Saves in steps what the copy's earlier instants need of `bytes`. Once the trim is staged, every later write
     /// and flush would wait for all of that.
     async fn preserve_ahead_of_trim(self: &Arc<Self>, mut bytes: ByteRange) -> io::Result<()> {
-        if let Some(tracker) = self.tracker() {
-            tracker.save_ahead_of_trim(bytes.clone()).await;
-        }
-        let step_bytes = self.limits().saved_bytes();
-        while self.image().has_preserver() && bytes.end - bytes.start > step_bytes {
-            let step = move |volume: &Self| volume.image().preserve_part(bytes, step_bytes);
+        let deadline = Instant::now() + self.limits().trim_wait;
+        while self.image.history().is_ahead_of_trim_due(&bytes) {
+            let step = move |it: &Self| {
+                (it.image.history()).preserve_ahead_of_trim(&it.image, bytes, deadline)
+            };
             bytes = self.run_blocking(step).await?;
         }
         Ok(())

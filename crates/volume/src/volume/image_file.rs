@@ -9,12 +9,14 @@ use std::sync::Arc;
 
 use tidewater_ownership::{Epoch, Validity};
 
-use super::last_write;
+use super::{last_write, stored_backups};
 use crate::checksums::{Checksums, Crash, remove_files};
 use crate::error::VolumeError;
+use crate::history::{History, remove_history};
 use crate::image::Image;
 use crate::image::sync_counter::{ROLLED_BACK, SyncCounter};
 use crate::legacy::in_place::{self, is_open_in_qemu};
+use crate::patience::Patience;
 use crate::provenance::{Evidence, FileHistory, Fit, Verdict, closed, judge, seal};
 use crate::replica::remove_pins;
 use crate::state::{Cache, Identity, Staging, StateFile};
@@ -109,7 +111,12 @@ pub(super) fn open(
         Some(Arc::clone(state)),
     )
     .with_allocation(allocation)
-    .with_sync_counter(sync_counter);
+    .with_sync_counter(sync_counter)
+    .with_history(History::open(Patience {
+        directory: Arc::clone(shared_directory),
+        copy: identity.copy,
+        state: Arc::clone(state),
+    })?);
     if shares_space {
         image = image.with_reserve(directory.reserve());
     }
@@ -178,6 +185,9 @@ fn give_up_distrusted(
     } else if !verdict.keeps_checksums {
         Checksums::discard(directory)?;
     }
+    if verdict.fit != Fit::Matches || verdict.files == FileHistory::Replaced {
+        stored_backups::distrust(directory)?;
+    }
     if !verdict.keeps_hole_map {
         remove_files(directory, &[HOLE_MAP_FILE])?;
     }
@@ -204,6 +214,7 @@ fn give_up_distrusted(
         part(directory, state)?;
     }
     if !verdict.keeps_pins {
+        remove_history(directory)?;
         remove_pins(directory)?;
     }
     // The proof of a rollback stays, because the copy has no position for as long as it exists.
@@ -216,6 +227,7 @@ fn give_up_distrusted(
 /// Durably gives up all that the copy's other files say about the contents of its image.
 fn part(directory: &dyn Directory, state: &StateFile) -> io::Result<()> {
     discard_logs(directory, state)?;
+    remove_history(directory)?;
     if state.get().epochs.won > Epoch::UNINITIALIZED {
         return remove_pins(directory);
     }

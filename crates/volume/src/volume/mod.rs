@@ -12,16 +12,20 @@ pub(crate) mod last_write;
 pub(crate) mod migration;
 mod missing_writes;
 mod sequence;
+mod stored_backups;
 mod succession;
 mod tails;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, Validity};
+use tidewater_ownership::{
+    Attachments, BackupId, CopyId, DurableEpochs, Epoch, Position, Validity,
+};
 use tidewater_waits::{Cause, Waits};
 use tokio::sync::Semaphore;
 
@@ -33,11 +37,13 @@ pub use self::guest::Staging;
 use self::last_write::LastWrite;
 pub use self::migration::Migration;
 pub use self::missing_writes::MissingWrites;
+pub use self::stored_backups::OpenBackup;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
 use crate::checksums::Checksums;
 use crate::differences::DifferencesFile;
 use crate::gate::Gate;
+use crate::history::{Opener, remove_history};
 use crate::image::{Image, UnreadableBlocks};
 use crate::io_wait::IoWaits;
 use crate::legacy::in_place;
@@ -85,6 +91,9 @@ pub struct Volume {
     pub(crate) last_write: LastWrite,
     pub(crate) image: Arc<Image>,
     replica: Replica,
+    /// The backups that have a file, by its number. The lock is held while those change.
+    backup_files: Mutex<BTreeMap<usize, BackupId>>,
+    restored_backups: Mutex<Vec<(BackupId, OpenBackup)>>,
     gate: Gate,
     attachments: AttachmentsFile,
     sync_acks: SyncAckWaiter,
@@ -107,6 +116,8 @@ pub struct Volume {
     lost_writes: AtomicBool,
     /// Whether the copy has won an epoch since it was opened, and so has told the registry of any such loss.
     has_won: AtomicBool,
+    /// See [`Volume::expect_earlier_release`].
+    may_go_back: AtomicBool,
     /// Whether the image was found to be older than the state file when the copy was opened.
     is_image_rolled_back: bool,
     /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
@@ -159,7 +170,9 @@ impl Volume {
         // Only an image that comes with its recovery point is known to be as its last copy left it.
         if state.point.is_none() {
             Checksums::forget(&*directory)?;
+            remove_history(&*directory)?;
         }
+        stored_backups::distrust(&*directory)?;
         let image = match image_file::open_and_lock(&*directory, identity)? {
             Some(image) => image,
             None => directory.create(&identity.image)?,
@@ -257,7 +270,7 @@ impl Volume {
             free_memory(&*directory, Piece::Writes);
         }
         let whole_disk = BlockRange::covering(0..image.size_bytes());
-        Ok(Some(Self {
+        let volume = Self {
             open_id: directory.salt()?,
             copied_from: in_place::CopiedFrom::load(&*directory, &state.get())?,
             drive: (directory.metadata(Path::new(IDENTITY_FILE))).map(|it| it.device),
@@ -268,6 +281,7 @@ impl Volume {
             last_write: LastWrite::default(),
             lost_writes: (state.get().cache == Cache::Lost).into(),
             has_won: false.into(),
+            may_go_back: false.into(),
             is_image_rolled_back: fit == Fit::RolledBack,
             tracker: RwLock::new(tracker),
             starts_tasks: false.into(),
@@ -278,6 +292,8 @@ impl Volume {
             doubt,
             image,
             replica,
+            backup_files: Mutex::default(),
+            restored_backups: Mutex::default(),
             backpressure,
             gate: Gate::new(stored_attachments),
             attachments,
@@ -294,7 +310,11 @@ impl Volume {
             io_wait: IoWaits::default(),
             waits: Waits::new(Some(Cause::Drive)),
             blocking_jobs: Arc::new(Semaphore::new(BLOCKING_JOBS_MAX)),
-        }))
+        };
+        if let Err(error) = volume.restore_backups() {
+            tracing::warn!(%error, "cannot restore the open backups");
+        }
+        Ok(Some(volume))
     }
 
     /// Returns which disk and which copy this is.
@@ -406,8 +426,13 @@ impl Volume {
     /// Stops all work on the image of a copy that an evacuation has retired, and makes it durable, so that its
     /// host may be powered off. Nothing may write to the copy any more. It blocks.
     pub fn sync_retired(&self) -> io::Result<()> {
-        if let Some(tracker) = self.tracker() {
-            tracker.disconnect_readers("the disk has been evacuated from this host");
+        // A standby that has been replaced goes on serving its backups.
+        let has_owned = self.epochs().won > Epoch::UNINITIALIZED;
+        for opener in [Opener::Owner, Opener::Backup]
+            .into_iter()
+            .filter(|_| has_owned)
+        {
+            (self.image.history()).disconnect(opener, "the disk has been evacuated from this host");
         }
         self.track_only(&[])?;
         let _switching = self.switching.lock();
@@ -665,6 +690,11 @@ impl Volume {
         self.backpressure.grant_to_sync_standbys(Vec::new());
     }
 
+    /// Has [`Volume::close`] leave the pins as version 11 stores them, because that may be next to open the copy.
+    pub fn expect_earlier_release(&self) {
+        self.may_go_back.store(true, Ordering::Relaxed);
+    }
+
     /// Flushes the copy and records whether any write was lost. The gate must be drained for good. After
     /// a success the image itself durably has every write, so another copy may take it over.
     ///
@@ -681,6 +711,10 @@ impl Volume {
         self.last_write.close();
         let was_open = self.state.check_open().is_ok();
         let result = self.flush_and_record_losses();
+        if was_open && result.is_ok() && self.may_go_back.load(Ordering::Relaxed) {
+            self.replica.store_pins_as_undo_files();
+        }
+        self.image.history().close();
         if let Some(Err(error)) = self.image.checksums().map(|it| it.close()) {
             tracing::warn!(%error, "some checksums will have to be computed anew");
         }

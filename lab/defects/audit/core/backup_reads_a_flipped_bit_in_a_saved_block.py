@@ -10,7 +10,7 @@ data = random.randbytes(8 * MIB); put('db', data); time.sleep(3)
 uri = re.search(r'nbd://[^"]+', json.dumps(tw('backup begin db --name monday'))).group(0)
 put('db', b'n' * 4096, MIB); sh(f'sync -f {H["ash"].dir}')
 old = data[MIB:MIB + 4096]
-def holder(): return next((it for it in glob.glob(f'/proc/{H["ash"].p.pid}/fd/*') if 'frozen' in os.path.realpath(it) and old in Path(it).read_bytes()), None)
+def holder(): return next((it for it in glob.glob(f'/proc/{H["ash"].p.pid}/fd/*') if 'layer' in os.path.realpath(it) and old in Path(it).read_bytes()), None)
 await_('the block to be saved', holder); saved = holder()
 at = Path(saved).read_bytes().index(old); sh(f'sync {saved}; dd if={saved} iflag=nocache count=0')
 if not IS_CONTROL: flip(H['ash'], saved, at)

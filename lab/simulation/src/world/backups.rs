@@ -10,6 +10,7 @@ use tidewater_volume::{BLOCK_BYTES, BlockRange, StandbyChanges, Volume};
 use super::{Peer, SavedState, World};
 use crate::disk::{Fault, index};
 use crate::guest::{Stamps, expect_equal};
+use crate::kept_backups::any_terms;
 use crate::random::any;
 use crate::tolerate;
 
@@ -189,14 +190,17 @@ impl World {
         }
         self.owner.readers.retain(|_| fastrand::bool());
         let pinned_bytes_max = any(&[16 << 10, u64::MAX]);
-        let opened = self.owner.volume.open_owner_view(pinned_bytes_max);
+        let opened = self
+            .owner
+            .volume
+            .open_owner_view(any_terms(pinned_bytes_max));
         // This may have started tracking, at a position that untracked writes have not raised.
         self.note_position();
         let reader = opened.ok()?;
         let content = self.owner.read(&reader)?;
         self.guest
             .expect_acknowledged(content.clone(), "a backup has every acknowledged write");
-        self.owner.readers.push((reader, content.clone()));
+        self.owner.add_reader(reader, content.clone());
         Some(content)
     }
 

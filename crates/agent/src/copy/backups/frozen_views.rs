@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Backup, CopyLocation, CutId, DiskId, Position};
 use tidewater_transport::Connection;
 use tidewater_volume::{
-    ChangedBlocks, CommonPoint, FrozenView, PackedBlocks, block_count, unblock,
+    ChangedBlocks, CommonPoint, FrozenView, PackedBlocks, Terms, block_count, unblock,
 };
 use tokio::time::timeout_at;
 
@@ -127,10 +127,11 @@ pub(crate) async fn export_for_owner(
     }
     let (disk, common_points) = (copy.volume.identity().disk, &copy.context.common_points);
     let (holder, mut held) = (Holder::Backup(backup.id), None);
+    let terms = copy.backup_terms(backup.pinned_bytes_max);
     let frozen_view = match instant {
-        BackupInstant::Own(position) => open_own(&copy, position, backup.pinned_bytes_max).await?,
+        BackupInstant::Own(position) => open_own(&copy, position, terms).await?,
         BackupInstant::Common(positions) => {
-            let point = open_common(&copy, positions, backup.pinned_bytes_max).await?;
+            let point = open_common(&copy, positions, terms).await?;
             common_points.hold(holder, &point);
             held.insert(point).readers.get(&disk).cloned()
         }
@@ -150,26 +151,26 @@ pub(crate) async fn export_for_owner(
     let received = exchange.receive_blocks(block_count(size_bytes), |part| changes.add(part));
     received.await?;
     let changed_bytes = changes.len_bytes();
-    copy.export_backup(backup, frozen_view, changes);
+    copy.export_backup(backup, frozen_view, changes).await?;
     exchange.send(&changed_bytes).await
 }
 
 async fn open_own(
     copy: &LocalCopy,
     position: Position,
-    pinned_bytes_max: u64,
+    terms: Terms,
 ) -> io::Result<Option<Arc<FrozenView>>> {
     let newest = || copy.volume.replica().point().map(|point| point.position);
     await_point(|| newest() >= Some(position)).await?;
     let volume = Arc::clone(&copy.volume);
-    unblock(move || volume.replica().open_frozen_view(pinned_bytes_max)).await
+    unblock(move || volume.replica().open_frozen_view(terms)).await
 }
 
 /// Opens the first common point in which each disk has reached its position.
 async fn open_common(
     copy: &LocalCopy,
     positions: Vec<(DiskId, Position)>,
-    pinned_bytes_max: u64,
+    terms: Terms,
 ) -> io::Result<Arc<CommonPoint>> {
     let no_point = || io::Error::other("the standbys have no recent point in common");
     let group = copy.standby_group().ok_or_else(no_point)?;
@@ -182,7 +183,7 @@ async fn open_common(
         })
         .await?;
         let group = group.clone();
-        let point = unblock(move || group.open(|_| true, pinned_bytes_max)).await?;
+        let point = unblock(move || group.open(|_| true, terms)).await?;
         let point = point.ok_or_else(no_point)?;
         let has_reached = |(disk, position): &(DiskId, Position)| {
             (point.readers.get(disk)).is_some_and(|reader| reader.point().position >= *position)

@@ -5,8 +5,8 @@
 //! `tidewater_volume::Volume::begin_change_record` and its module say why the steps are in their order.
 //! A sync standby is also given change records of its own ([`sharing`]).
 //!
-//! A frozen view lives only in this process. If the agent restarts or the copy is closed, the backup has been
-//! given up, and its export is refused. The change records are not affected.
+//! The copy's history keeps the instant, so it outlasts the agent. Until the cluster's upgrade is finished it lives only in this
+//! process, since the previous release would write to the image without saving anything.
 
 mod exchange;
 mod frozen_views;
@@ -17,7 +17,8 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_ownership::{Backup, BackupId, DiskName};
-use tidewater_volume::{ChangedBlocks, FrozenView, unblock};
+use tidewater_version::Version;
+use tidewater_volume::{ChangedBlocks, FrozenView, Terms, unblock};
 
 pub(crate) use self::frozen_views::export_for_owner;
 pub(crate) use self::owner::begin_backup;
@@ -34,12 +35,24 @@ pub(crate) enum BackupError {
     NotServing(DiskName),
     #[error("the standby {0}")]
     Standby(&'static str),
-    #[error("its host has restarted, or no longer has that copy")]
+    #[error("its host has lost its instant, or no longer has that copy")]
     Gone,
     #[error("{0}")]
     GivenUp(String),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+/// Does the background work on the copy's lasting instants, for as long as it is open.
+pub(super) async fn keep_history(copy: &LocalCopy) {
+    loop {
+        copy.volume.await_history_upkeep().await;
+        tokio::time::sleep(super::checksums::UPKEEP_INTERVAL).await;
+        let volume = Arc::clone(&copy.volume);
+        if let Err(error) = unblock(move || volume.keep_up_history()).await {
+            tracing::debug!(%error, "cannot store the list of layers; will try again");
+        }
+    }
 }
 
 impl LocalCopy {
@@ -64,35 +77,59 @@ impl LocalCopy {
             return;
         };
         let volume = Arc::clone(&self.volume);
-        let closed = unblock(move || {
-            open.frozen_view.disconnect("the backup has been ended");
-            volume.stop_tracking_if_unused()
-        });
-        if let Err(error) = closed.await {
-            tracing::warn!(%error, "cannot stop tracking writes after a backup");
+        if let Err(error) = unblock(move || volume.end_backup(id, &open)).await {
+            tracing::warn!(%error, "cannot tidy up after a backup");
         }
         self.backups.0.lock().remove(&id);
     }
 
-    /// Exports `frozen_view` for as long as the disk's record wants `backup` from this copy.
-    fn export_backup(
+    /// Returns the terms of a backup's frozen view.
+    fn backup_terms(&self, pinned_bytes_max: u64) -> Terms {
+        Terms {
+            pinned_bytes_max,
+            may_last: self.context.has_version(Version::HISTORY),
+        }
+    }
+
+    /// Keeps `frozen_view` as the instant of `backup`, and exports it.
+    async fn export_backup(
         self: &Arc<Self>,
         backup: &Backup,
         frozen_view: Arc<FrozenView>,
         changes: ChangedBlocks,
-    ) {
+    ) -> io::Result<()> {
         let (id, copy) = (backup.id, Arc::clone(self));
         let changes = backup.since.clone().map(|since| (since, changes));
-        let open = Arc::new(OpenBackup {
+        let open = OpenBackup {
             frozen_view,
             changes,
+        };
+        // This runs to its end even if the caller has gone, so that whatever is kept is also released.
+        let export = self.context.runtime.spawn(async move {
+            let volume = Arc::clone(&copy.volume);
+            let open = unblock(move || volume.keep_backup(id, &open).map(|()| open)).await?;
+            copy.serve_backup(id, open);
+            Ok(())
         });
+        export.await?
+    }
+
+    /// Exports the backups that the copy kept when it was last closed.
+    pub(super) fn restore_backups(self: &Arc<Self>) {
+        for (id, open) in self.volume.take_restored_backups() {
+            self.serve_backup(id, open);
+        }
+    }
+
+    /// Exports `open` for as long as the disk's record wants backup `id` from this copy.
+    fn serve_backup(self: &Arc<Self>, id: BackupId, open: OpenBackup) {
+        let copy = Arc::clone(self);
         // Clients must never see two instants under one id.
-        self.backups.0.lock().entry(id).or_insert(open);
+        self.backups.0.lock().entry(id).or_insert(open.into());
         self.context.runtime.spawn(async move {
             let is_unwanted = |cached: &Option<CachedRecord>| {
-                let backup = cached.as_ref().and_then(|cached| cached.record.backup(id));
-                backup.is_none_or(|backup| !backup.is_wanted_from(copy.id()))
+                let backup = cached.as_ref().map(|cached| cached.record.backup(id));
+                backup.is_some_and(|it| it.is_none_or(|it| !it.is_wanted_from(copy.id())))
             };
             let mut records = copy.record_cache.subscribe();
             let unwanted = async { records.wait_for(is_unwanted).await.is_ok() };

@@ -72,8 +72,9 @@ fn can_use_standbys(disks: &[Begun]) -> bool {
 async fn export_from_owners(disks: &[Begun]) -> Result<Vec<BackupExport>, BackupError> {
     let volumes = Vec::from_iter(disks.iter().map(|disk| Arc::clone(&disk.copy.volume)));
     let limits = disks.iter().map(|disk| disk.backup.pinned_bytes_max);
-    let pinned_bytes_max = limits.min().unwrap_or_default();
-    let frozen_views = unblock(move || Volume::open_owner_views(&volumes, pinned_bytes_max));
+    let first = disks.first().ok_or(BackupError::Gone)?;
+    let terms = first.copy.backup_terms(limits.min().unwrap_or_default());
+    let frozen_views = unblock(move || Volume::open_owner_views(&volumes, terms));
     let mut exports = Vec::new();
     for (disk, frozen_view) in disks.iter().zip(frozen_views.await?) {
         let changes = disk.confirm(frozen_view.size_bytes()).await?;
@@ -88,7 +89,7 @@ async fn export_from_owners(disks: &[Begun]) -> Result<Vec<BackupExport>, Backup
             exporter: disk.record.owner.clone(),
             changed_bytes: are_known.then(|| blocks.len_bytes()),
         });
-        disk.copy.export_backup(&disk.backup, frozen_view, blocks);
+        (disk.copy.export_backup(&disk.backup, frozen_view, blocks)).await?;
     }
     Ok(exports)
 }

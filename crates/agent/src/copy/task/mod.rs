@@ -147,6 +147,7 @@ pub(crate) fn start(
     if context.has_version(Version::STAMPED_LOGS) {
         copy.volume.allow_newest_format();
     }
+    copy.restore_backups();
     let task = CopyTask {
         copy: Arc::clone(&copy),
         machine: CopyMachine::new(ownership, &Timing::DEFAULT),
@@ -193,6 +194,7 @@ impl CopyTask {
             tokio::join!(
                 attachments::keep_enforced(&copy),
                 backups::keep_shared(&copy),
+                backups::keep_history(&copy),
                 super::checksums::keep_checked(&copy),
                 async {
                     copy.context.await_version(Version::STAMPED_LOGS).await;

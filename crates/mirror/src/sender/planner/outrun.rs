@@ -178,7 +178,7 @@ impl Outbound {
             return;
         }
         let found_bytes = backlog.dirty_bytes();
-        match self.tracker.request_instant(&self.peer_tracker, backlog) {
+        match self.tracker.request_instant(backlog) {
             Ok(frozen_view) => {
                 pace.sending = Some(Sending {
                     frozen_view,

@@ -8,8 +8,9 @@ use tidewater_ownership::{Cut, CutId, Validity};
 
 use super::{Folder, Replica, StagingArea};
 use crate::error::VolumeError;
-use crate::replica::frozen_view::FrozenView;
+use crate::history::{FrozenView, Holder, Opener, Terms};
 use crate::replica::log::{Segment, StandbyLog};
+use crate::replica::pins::Pin;
 
 impl Replica {
     /// Records that the stream so far equals the disk at `cut`. The cut can be pinned once a durable
@@ -32,13 +33,20 @@ impl Replica {
 
     /// Returns the cuts that are durably pinned, oldest first. This never waits for I/O.
     pub fn pinned_cuts(&self) -> Vec<Cut> {
-        self.pinned_cuts.lock().clone()
+        self.pinned_cuts.get(self.image.history())
     }
 
     /// Releases every pin, because the disk is no longer protected together with others, or because this is
     /// its owner and the VM has a new common point.
     pub fn discard_pins(&self) -> io::Result<()> {
         self.with_pins(|folder, _| folder.pins.discard_all())
+    }
+
+    /// Leaves the pins of a copy that is being closed as version 11 stores them. It blocks.
+    pub(crate) fn store_pins_as_undo_files(&self) {
+        if let Err(error) = self.folder.lock().pins.store_as_undo_files() {
+            tracing::warn!(%error, "the previous release would give up this copy's common point");
+        }
     }
 
     /// Pins the marked cuts that have become durable.
@@ -60,27 +68,34 @@ impl Replica {
     pub(in crate::replica) fn open_cut(
         &self,
         cut: CutId,
-        pinned_bytes_max: u64,
+        terms: Terms,
     ) -> io::Result<Option<Arc<FrozenView>>> {
-        // The undo files of a copy that was rolled back may not fit its image.
+        // The layers of a copy that was rolled back may not fit its image.
         if self.state.get().epochs.validity == Validity::Quarantined {
             return Ok(None);
         }
         self.with_pins(|folder, mut ends| {
-            if let Some((pin, None)) = folder.pins.find(cut) {
+            if let Some(pin) = folder.pins.find(cut).filter(Pin::is_in_log) {
                 ends.retain(|(segment, _)| segment.place(0) <= pin.place);
                 for (segment, end) in &mut ends {
                     *end = segment.place(*end).min(pin.place).bytes;
                 }
                 self.fold_up_to(folder, ends)?;
             }
-            let Some((pin, undo)) = folder.pins.find(cut) else {
+            let Some(pin) = folder.pins.find(cut) else {
                 return Ok(None);
             };
             // A reader that cannot be opened says nothing about the standby's own files.
-            let opened =
-                (folder.image).open_with_undo(&self.directory, pin.point(), undo, pinned_bytes_max);
-            Ok(Some(opened))
+            Ok(match pin.is_in_log() {
+                true => Some(FrozenView::open(
+                    &self.image,
+                    Opener::Replica,
+                    pin.point(),
+                    terms,
+                )),
+                false => FrozenView::open_held(&self.image, Holder::Pin(cut), pin.point(), terms)
+                    .transpose(),
+            })
         })?
         .transpose()
     }
@@ -109,7 +124,7 @@ impl Replica {
     }
 
     /// Returns whether background folding has reached a pin in `segment`, and should wait for the next
-    /// common point instead of starting an undo file.
+    /// common point instead of beginning a layer.
     pub(super) fn stops_at_pin(&self, folder: &mut Folder, segment: &Segment) -> io::Result<bool> {
         let pins = &mut folder.pins;
         pins.add(segment.take_durable_marks())?;

@@ -7,7 +7,7 @@ use parking_lot::MutexGuard;
 
 use super::{Folder, Inner, Replica, StagingArea};
 use crate::crash;
-use crate::replica::frozen_view::FrozenView;
+use crate::history::{FrozenView, Opener, Terms};
 use crate::replica::log::{Segment, StandbyLog};
 use crate::units::{BlockRange, ByteRange, overlap};
 
@@ -69,8 +69,8 @@ impl Replica {
     }
 
     /// Opens a reader of the newest recovery point, if there is one. The reader is disconnected
-    /// once more than `pinned_bytes_max` of old data would have to be kept for it.
-    pub fn open_frozen_view(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<FrozenView>>> {
+    /// once more old data would have to be kept for it than its `terms` allow.
+    pub fn open_frozen_view(&self, terms: impl Into<Terms>) -> io::Result<Option<Arc<FrozenView>>> {
         let folder = &mut *self.folder.lock();
         let mut inner = self.inner.lock();
         self.prepare_for_reader(folder, &mut inner)?;
@@ -85,9 +85,7 @@ impl Replica {
         let Some(point) = point.filter(|_| !folder.is_given_up) else {
             return Ok(None);
         };
-        (folder.image)
-            .open_frozen_view(&self.directory, point, pinned_bytes_max)
-            .map(Some)
+        FrozenView::open(&self.image, Opener::Replica, point, terms.into()).map(Some)
     }
 
     /// Reads the files again if an error has left them unknown, on behalf of anyone but the stream.

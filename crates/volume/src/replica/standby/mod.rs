@@ -8,7 +8,6 @@ mod lost_blocks;
 #[path = "../../legacy/old_journal/mod.rs"]
 mod old_journal;
 mod points;
-mod promoted;
 mod reload;
 mod replaced;
 mod room;
@@ -26,9 +25,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{CopyId, Cut, Epoch, Position};
 
 use super::change_log::ChangeLog;
-use super::frozen_view::CopyOnWriteImage;
 use super::log::{Segment, StandbyLog};
-use super::patience::Patience;
 use super::pins::{PinnedCuts, Pins};
 use super::spill::{SPILL_FILES, Spill};
 use super::tail::TAIL_FILE;
@@ -36,7 +33,9 @@ use crate::checksums::Listing;
 use crate::crash;
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
+use crate::history::Opener;
 use crate::image::{Image, Room, WriteBatch};
+use crate::patience::Patience;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 pub(super) use crate::storage::expect_room;
 use crate::storage::{Directory, Overwritten, Place};
@@ -107,7 +106,7 @@ struct Points {
 
 #[derive(Debug)]
 struct Folder {
-    image: CopyOnWriteImage,
+    image: Arc<Image>,
     pins: Pins,
     changes: ChangeLog,
     /// The log's segment that was last being folded. Having it here saves waiting for `inner`,
@@ -119,16 +118,18 @@ struct Folder {
     /// is left for the guest's pause.
     expects_cutover: bool,
     /// Whether the copy is an owner whose pins may be read, although it has been given up as a standby.
+    ///
+    /// A VM's disks are handed to their standbys one after the other. If the old host dies in between, the last common point
+    /// is all that is left of the VM at one instant. So a promoted copy keeps its pins until the VM has a new one.
     shows_owners_pins: bool,
 }
 
 impl Folder {
-    /// Applies staged `writes` to the image, once the pins have saved what those overwrite, and the change
-    /// records list them. They are among `records`, if those are named.
+    /// Applies staged `writes` to the image, once the change records list them. They are among `records`, if those are named.
     fn apply_all(&mut self, writes: &[WriteOp], records: Option<Listing>) -> io::Result<()> {
-        self.pins.save(writes)?;
+        self.pins.expect_known()?;
         self.changes.prepare_for(writes)?;
-        self.image.apply_all(writes, records)
+        (self.image).write_blocking(WriteBatch::new(writes).listed_in(records), Room::Free)
     }
 }
 
@@ -174,7 +175,7 @@ impl Replica {
             state: Arc::clone(state),
             image: Arc::clone(image),
             folder: Arc::new(Mutex::new(Folder {
-                image: CopyOnWriteImage::new(image),
+                image: Arc::clone(image),
                 pins,
                 changes,
                 segment: None,
@@ -204,7 +205,8 @@ impl Replica {
         replica.load()?;
         if state.get().epochs.won > Epoch::UNINITIALIZED {
             let is_folded = matches!(replica.inner.lock().area, StagingArea::Empty);
-            replica.preserve_for_pins(&mut replica.folder.lock(), is_folded);
+            let folder = &mut *replica.folder.lock();
+            folder.shows_owners_pins = is_folded && !folder.pins.is_empty();
         }
         Ok(replica)
     }
@@ -490,12 +492,10 @@ impl Replica {
         })
     }
 
-    /// Disconnects every frozen view, and refuses new ones.
+    /// Disconnects every frozen view but those of backups that may last, and refuses new ones.
     pub(crate) fn disconnect_readers(&self) {
         let folder = &mut *self.folder.lock();
-        folder
-            .image
-            .disconnect_all("the copy is no longer a standby");
+        (self.image.history()).disconnect(Opener::Replica, "the copy is no longer a standby");
         folder.is_given_up = true;
         folder.shows_owners_pins = false;
     }
@@ -520,7 +520,7 @@ impl Replica {
         if !keeps_pins || folder.pins.drop_those_in_log().is_err() {
             folder.pins.discard_all()?;
         }
-        self.preserve_for_pins(folder, true);
+        folder.shows_owners_pins = !folder.pins.is_empty();
         if matches!(inner.area, StagingArea::Spill(_) | StagingArea::Log(_)) {
             self.state.update(|state| {
                 state.checkpoint = None;

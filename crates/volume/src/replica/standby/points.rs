@@ -9,7 +9,7 @@ use tidewater_ownership::{Position, Sequence, Validity};
 
 use super::{Points, Replica, StagingArea};
 use crate::error::VolumeError;
-use crate::replica::frozen_view::FrozenView;
+use crate::history::FrozenView;
 use crate::replica::log::StandbyLog;
 use crate::replica::tail::{Seal, TAIL_FILE, Tail};
 use crate::state::{RecoveryPoint, Staging};

@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use super::old_journal::JOURNAL_FILES;
 use super::{Folder, Inner, Points, Replica, StagingArea, expect_room};
+use crate::history::Opener;
+use crate::patience::is_kept_unread;
 use crate::replica::log::{LOG_FILES, StandbyLog};
-use crate::replica::patience::is_kept_unread;
 use crate::replica::spill::{SPILL_FILES, Spill};
 use crate::state::{Cache, RecoveryPoint, Staging, State};
 use crate::storage::{Piece, Stake, free_memory, is_corrupt, set_log_aside_if_bad};
@@ -107,9 +108,8 @@ impl Replica {
                 self.has_dropped_damage.store(true, SeqCst);
                 let point = point.filter(|_| is_untouched);
                 if point.is_none() {
-                    folder
-                        .image
-                        .disconnect_all("the standby's files are damaged");
+                    (self.image.history())
+                        .disconnect(Opener::Replica, "the standby's files are damaged");
                     folder.pins.discard_all()?;
                     folder.changes.discard_all()?;
                 }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use tidewater_ownership::Cut;
 
 use super::{Backlog, Front};
-use crate::replica::FrozenView;
+use crate::history::FrozenView;
 use crate::tracking::cut::PendingCut;
 use crate::units::{BlockBitmap, BlockRange};
 use crate::write_op::WriteOp;

@@ -12,7 +12,6 @@ use super::Tracker;
 use crate::checksums::Listing;
 use crate::error::VolumeError;
 use crate::image::{Room, WriteBatch};
-use crate::replica::CopyOnWriteImage;
 use crate::storage::{block_on, is_media_error, unblock};
 use crate::tracking::backlog::AppliedBatch;
 use crate::tracking::batch::Batch;
@@ -55,31 +54,25 @@ impl Tracker {
     /// Applies the logged batches, unless batch `wanted`, which must be logged, is in the image.
     pub(super) async fn apply_through(&self, wanted: Sequence) -> io::Result<()> {
         if self.applied_sequence() < wanted {
-            let image = self.applying.lock().await;
+            let applying = self.applying.lock().await;
             if self.applied_sequence() < wanted {
-                self.apply_to(&image).await?;
+                self.apply_with(&applying).await?;
             }
         }
         Ok(())
     }
 
     /// Holds the image and the backlogs at the end of a batch. Guests' writes and flushes go on meanwhile.
-    pub(super) async fn lock_between_batches(
-        &self,
-    ) -> io::Result<MutexGuard<'_, CopyOnWriteImage>> {
-        let image = self.applying.lock().await;
-        self.apply_to(&image).await?;
-        Ok(image)
+    pub(super) async fn lock_between_batches(&self) -> io::Result<MutexGuard<'_, ()>> {
+        let applying = self.applying.lock().await;
+        self.apply_with(&applying).await?;
+        Ok(applying)
     }
 
-    async fn apply_to(&self, image: &CopyOnWriteImage) -> io::Result<()> {
+    async fn apply_with(&self, _applying: &MutexGuard<'_, ()>) -> io::Result<()> {
         let batches = self.pipeline.lock().logged_batches();
         if batches.is_empty() {
             return Ok(());
-        }
-        for reader in image.readers() {
-            let writes = Vec::from_iter(batches.iter().flat_map(|batch| &batch.writes).cloned());
-            unblock(move || reader.prepare_for(&writes)).await;
         }
         (self.apply(&batches).await)
             .inspect_err(|error| self.advance(|pipeline| pipeline.fail_apply(error)))
@@ -112,7 +105,6 @@ impl Tracker {
             }
         };
         let writes: Vec<_> = writes.cloned().collect();
-        Self::save_for_instants(&peer_trackers, &writes).await;
         let records_after = |from| self.listing_log().map(|log| Listing { log, from });
         let batch = WriteBatch::new(&writes)
             .listed_in(records_after(batches[0].sequence.0 - 1))

@@ -35,7 +35,6 @@ use crate::checksums::ListingLog;
 use crate::error::VolumeError;
 use crate::image::{Image, WriteDepth};
 use crate::log::Log;
-use crate::replica::CopyOnWriteImage;
 use crate::state::{LOG_FILE, StateFile};
 use crate::storage::{Directory, Piece, block_on, unblock};
 use crate::units::ByteRange;
@@ -78,9 +77,7 @@ pub struct Tracker {
     index: Arc<tokio::sync::Mutex<Index>>,
     /// Held while batches are written to the image, so that overlapping writes are never in flight
     /// together. It has the frozen views for which each batch must save what it overwrites.
-    applying: tokio::sync::Mutex<CopyOnWriteImage>,
-    /// Whether `applying` may have readers. It spares the trims of most disks a wait for that lock.
-    may_have_readers: std::sync::atomic::AtomicBool,
+    applying: tokio::sync::Mutex<()>,
     /// Set from the start of a block's move off a bad sector until that has durably ended.
     is_moving_blocks: std::sync::atomic::AtomicBool,
     /// Lets one flush run on a blocking thread and one more be ready there, however many wait.
@@ -225,8 +222,7 @@ impl Tracker {
 
     #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn halt_with(&self, index: &mut Index) {
-        let mut image = block_on(self.applying.lock());
-        image.disconnect_all("the copy has been closed");
+        let _applying = block_on(self.applying.lock());
         index.file.abandon_successor();
         self.advance(Pipeline::halt);
         self.due.notify_one();

@@ -15,7 +15,6 @@ use crate::image::{Image, WriteDepth};
 use crate::legacy::old_logs;
 use crate::log::{Form, Log, Start};
 use crate::provenance::FileHistory;
-use crate::replica::CopyOnWriteImage;
 use crate::state::{Cache, LOG_FILE, STATE_FILE, StateFile};
 use crate::storage::{Directory, is_corrupt, is_media_error, is_out_of_space};
 use crate::tracking::backlog::{AppliedBatch, Backlog};
@@ -182,8 +181,7 @@ impl Tracker {
             stamped_salt: (log.form() == Form::Stamped).then_some(salt).into(),
             log: Arc::new(Some(log).into()),
             index: Arc::new(Index { file, synced }.into()),
-            applying: CopyOnWriteImage::new(image).into(),
-            may_have_readers: false.into(),
+            applying: ().into(),
             is_moving_blocks: false.into(),
             flushes_on_threads: tokio::sync::Semaphore::new(2),
             due: Notify::new(),

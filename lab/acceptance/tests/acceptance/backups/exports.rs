@@ -137,22 +137,71 @@ fn a_backup_that_has_failed_is_no_base_and_never_ends_well() -> Result<()> {
 }
 
 #[test]
-fn a_backup_is_given_up_when_its_host_restarts_or_its_standby_is_promoted() -> Result<()> {
+fn a_backup_keeps_its_instant_and_its_bitmap_through_restarts_and_a_promotion() -> Result<()> {
     with_cluster(|cluster| {
         let disk = KnownDisk::create(cluster, "db", "")?;
-        disk.protect("--to birch")?;
-        let restart = || cluster.node("birch").restart();
-        let promote = || cluster.operate("standby promote db").map(drop);
-        let events: [&dyn Fn() -> Result<()>; 2] = [&restart, &promote];
-        for event in events {
-            let export = disk.begin("--name nightly")?;
-            event()?;
+        disk.begin("--name nightly")?;
+        cluster.operate("backup end db --name nightly")?;
+        let restart = |host| cluster.node(host).restart();
+        let kill = |host| {
+            cluster.node(host).kill();
+            cluster.node(host).start()
+        };
+        let promote = |_| cluster.operate("standby promote db").map(drop);
+        let events: [(_, &dyn Fn(_) -> Result<()>); 5] = [
+            ("ash", &restart),
+            ("ash", &kill),
+            ("birch", &restart),
+            ("birch", &kill),
+            ("birch", &promote),
+        ];
+        let mut since = "nightly".to_owned();
+        for (number, (host, event)) in events.into_iter().enumerate() {
+            if number == 2 {
+                disk.protect("--to birch")?;
+            }
+            let (changed, name) = (disk.change()?, format!("backup-{number}"));
+            let (export, content) = (
+                disk.begin(&format!("--name {name} --since {since}"))?,
+                disk.content(),
+            );
+            assert_eq!(export.host, host);
+            let marked = export.marked(&since)?;
+            assert!(marked.is_superset(&changed));
             disk.change()?;
-            disk.await_standby()?;
-            assert!(export.read().is_err());
-            let message = cluster.refusal("backup end db --name nightly")?;
-            ensure!(message.contains("given up"), message);
+            event(host)?;
+            disk.change()?;
+            if number >= 2 {
+                disk.await_standby()?;
+            }
+            export.ensure_holds(&content)?;
+            assert_eq!(export.marked(&since)?, marked);
+            cluster.operate(&format!("backup end db --name {name}"))?;
+            since = name;
         }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_backup_whose_layer_is_lost_while_its_agent_is_down_is_given_up() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let export = disk.begin("--name nightly")?;
+        disk.change()?;
+        cluster.node("ash").stop()?;
+        let files = cluster.node("ash").data_files()?;
+        std::fs::remove_file(
+            files
+                .iter()
+                .find(|it| it.ends_with("layer.0"))
+                .context("no layer")?,
+        )?;
+        cluster.node("ash").start()?;
+        disk.change()?;
+        assert!(export.read().is_err());
+        let message = cluster.refusal("backup end db --name nightly")?;
+        ensure!(message.contains("given up"), message);
         Ok(())
     })
 }

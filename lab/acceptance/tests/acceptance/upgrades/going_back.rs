@@ -5,8 +5,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tidewater_acceptance::Pattern;
-use tidewater_rig::{Node, StandbyState, TIMEOUT, built_binary, previous_binary, wait_for};
+use tidewater_acceptance::{Connection, Pattern};
+use tidewater_device::Request;
+use tidewater_rig::{
+    Node, StandbyState, TIMEOUT, built_binary, previous_binary, wait_for, wait_until,
+};
 
 use super::{NEW, OLD, leader, old_cluster, run_as};
 use crate::harness::{ClusterExt, run_scenario};
@@ -102,5 +105,56 @@ fn the_last_release_opens_files_that_this_one_has_used() -> Result<()> {
         (cluster.cli()).wait_for_standby("other", StandbyState::Current)?;
         cluster.cli().disk_verify("other")?;
         cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+#[test]
+fn a_common_point_that_the_image_has_passed_survives_an_upgrade_and_its_undoing() -> Result<()> {
+    run_scenario(old_cluster()?, |cluster| {
+        let (ash, cedar) = (cluster.node("ash"), cluster.node("cedar"));
+        let fill = |blocks: u8, byte: u8| {
+            let guest = Connection::open(&ash.follow_uri("root"))?;
+            guest.write(0, &vec![byte; usize::from(blocks) * 4096])?;
+            guest.execute(Request::Flush)?;
+            let has_arrived = || {
+                Ok(cedar.data_files()?.iter().any(|it| {
+                    fs::read(it).is_ok_and(|it| it.windows(2048).any(|it| it == [byte; 2048]))
+                }))
+            };
+            wait_until("the standby to have the write", TIMEOUT, has_arrived)
+        };
+        let read = || Connection::open(&cedar.copy_uri("root"))?.read(0, 8 * 4096);
+        let at_cut = [[1; 6 * 4096].as_slice(), &[0; 2 * 4096]].concat();
+        let await_cut = || {
+            wait_until("the common point to be read", TIMEOUT, || {
+                Ok(read().is_ok_and(|it| it == at_cut))
+            })
+        };
+        for disk in ["root", "data"] {
+            cluster.operate(&format!("disk create {disk} --size 1M --host ash --vm web"))?;
+        }
+        cluster.operate("vm protect web --to cedar")?;
+        fill(6, 1)?;
+        await_cut()?;
+        // While its disks are apart, a VM gets no new common point.
+        cluster.operate("move start data --to birch --wait")?;
+
+        for (blocks, version, file) in
+            [(2, NEW, "layer.0"), (4, OLD, "undo.0"), (7, NEW, "layer.0")]
+        {
+            fill(blocks, blocks)?;
+            run_as(cluster, cedar, version)?;
+            await_cut()?;
+            ensure!(cedar.data_files()?.iter().any(|it| it.ends_with(file)));
+        }
+        // After a crash the last release finds layers, and gives the point up before it changes the image.
+        for version in [OLD, NEW] {
+            cedar.kill();
+            run_as(cluster, cedar, version)?;
+            fill(8, u8::try_from(version)?)?;
+            ensure!(read().is_err());
+        }
+        ensure!(!cedar.data_files()?.iter().any(|it| it.ends_with("layer.0")));
+        Ok(())
     })
 }

@@ -24,7 +24,7 @@ const PAUSES_MIN: u32 = 5;
 
 /// Decides whether one copy's unreadable blocks are damage.
 #[derive(Clone, Debug)]
-pub(super) struct Patience {
+pub(crate) struct Patience {
     pub directory: Arc<dyn Directory>,
     pub copy: CopyId,
     pub state: Arc<StateFile>,
@@ -32,7 +32,7 @@ pub(super) struct Patience {
 
 impl Patience {
     /// Returns `error`, unless it reports a bad sector too early. It is then replaced by one that is not damage.
-    pub(super) fn judge(&self, error: io::Error) -> io::Error {
+    pub(crate) fn judge(&self, error: io::Error) -> io::Error {
         match bad_sector(&error) {
             Some(offset) if !self.has_run_out() => VolumeError::UnreadableForNow { offset }.into(),
             _ => error,
@@ -40,7 +40,7 @@ impl Patience {
     }
 
     /// Like [`Patience::judge`], for a bad sector that would cost a standby its `stake`. An owner has the disk itself.
-    pub(super) fn judge_for(&self, stake: Stake, error: io::Error) -> io::Error {
+    pub(crate) fn judge_for(&self, stake: Stake, error: io::Error) -> io::Error {
         let Some(offset) = bad_sector(&error) else {
             return error;
         };
@@ -48,16 +48,20 @@ impl Patience {
             return VolumeError::UnreadableForNow { offset }.into();
         };
         let reserve = self.directory.reserve();
-        let is_owner = self.state.get().epochs.won > Epoch::UNINITIALIZED;
-        let keeper = reserve.point_keeper.get().filter(|_| !is_owner);
+        let keeper = reserve.point_keeper.get().filter(|_| !self.is_owner());
         match keeper.is_none_or(|it| it.may_give_up(self.copy, stake, ran_out_at)) {
             true => error,
             false => VolumeError::PointUnreadable { offset }.into(),
         }
     }
 
+    /// Whether the copy has ever owned the disk.
+    pub(crate) fn is_owner(&self) -> bool {
+        self.state.get().epochs.won > Epoch::UNINITIALIZED
+    }
+
     /// Records a failed try, and returns whether the tries have failed for long enough to give up.
-    pub(super) fn has_run_out(&self) -> bool {
+    pub(crate) fn has_run_out(&self) -> bool {
         self.note_failure().is_some()
     }
 
@@ -76,13 +80,13 @@ impl Patience {
     }
 
     /// Records that the copy has read all that it needs.
-    pub(super) fn reset(&self) {
+    pub(crate) fn reset(&self) {
         (self.directory.reserve().unreadable_times.lock()).remove(&self.copy);
     }
 }
 
 /// Whether `error` says that a standby keeps what it has long been unable to read.
-pub(super) fn is_kept_unread(error: &io::Error) -> bool {
+pub(crate) fn is_kept_unread(error: &io::Error) -> bool {
     let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
     matches!(cause, Some(VolumeError::PointUnreadable { .. }))
 }

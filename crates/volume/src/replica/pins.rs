@@ -3,49 +3,62 @@
 //!
 //! A pin starts as a place in the log. It costs nothing there, because background folding stops at
 //! it. Much else needs the image to go on: a restart, a new stream, a verification, a promotion, or a
-//! log that has grown too long. The pin then gets an *undo file*, and from then on each block's old
-//! contents are saved there before the block is overwritten.
+//! log that has grown too long. The copy's [history](crate::history) then takes the pin's instant, and saves each block
+//! before it is overwritten.
 //!
-//! One rule makes a pin survive a power cut: **no write that follows a stored pin reaches the image
-//! before its blocks are durable in that pin's undo file.**
-//!
-//! A standby that has no space for an undo file gives up its pins. It would otherwise be stuck for good,
-//! since only a newer common point frees that space, and it could not be promoted either. The same goes for
-//! an old block that stays unreadable, once its owner is back. A write that the drive refuses, or a read that fails only for a while, costs
-//! no pin: folding fails, and is tried again.
+//! One rule makes a pin survive a power cut: **no write that follows a stored pin reaches the image before the history holds
+//! that pin, and the list of pins says so.** A pin that only one of the two knows as such has been given up.
 
+#[path = "../legacy/undo.rs"]
 mod undo;
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Cut, CutId, PINS_MAX, Position};
 
-pub(super) use self::undo::Undo;
 use self::undo::{UNDO_FILES, UndoState};
-use super::patience::Patience;
-use super::standby::expect_room;
 use crate::crash;
 use crate::error::VolumeError;
+use crate::history::{History, Holder, history_files};
 use crate::image::Image;
+use crate::patience::Patience;
 use crate::state::{JournalOffset, RecoveryPoint};
 use crate::storage::{Directory, LazySlot, Slot, Stake, is_corrupt, is_out_of_space};
-use crate::write_op::WriteOp;
 
 const PINS_FILE: &str = "pins";
-/// A scratch file, which exists only during [`Pins::check_drive`].
-const PROBE_FILE: &str = "pins.probe";
 
-/// The cuts that are durably pinned, oldest first. Reading them never waits for I/O.
-pub(super) type PinnedCuts = Arc<Mutex<Vec<Cut>>>;
+/// The cuts that are durably pinned, oldest first, each with whether it is in the log.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PinnedCuts(Arc<Mutex<Vec<(Cut, bool)>>>);
 
-/// Returns the names of the files that hold a copy's pins. They stay true for as long as they are kept with its
-/// image, so they may pass to another copy together with that.
-pub fn pin_files() -> impl Iterator<Item = &'static str> {
-    UNDO_FILES.into_iter().flatten().chain([PINS_FILE])
+impl PinnedCuts {
+    /// Returns those that `history` has not given up. This never waits for I/O.
+    pub(super) fn get(&self, history: &History) -> Vec<Cut> {
+        // A cut is held from before it leaves the log until after it has left this list.
+        let cuts = self.0.lock();
+        let holders = history.holders();
+        let kept = (cuts.iter())
+            .filter(|(cut, is_in_log)| *is_in_log || holders.contains(&Holder::Pin(cut.id)));
+        kept.map(|(cut, _)| cut.clone()).collect()
+    }
+}
+
+/// Returns the names that the files with the pins of the copy in `directory` may have, in the order in which to move them. They
+/// stay true for as long as they are kept with its image, so they may pass to another copy together with that.
+pub fn pin_files(directory: &dyn Directory) -> io::Result<Vec<PathBuf>> {
+    let mut names = history_files(directory)?;
+    names.extend(
+        UNDO_FILES
+            .into_iter()
+            .flatten()
+            .chain([PINS_FILE])
+            .map(PathBuf::from),
+    );
+    Ok(names)
 }
 
 /// Durably removes the pins of a copy that is not open, because its image may have changed without them.
@@ -55,7 +68,7 @@ pub(crate) fn remove_pins(directory: &dyn Directory) -> io::Result<()> {
     }
     directory.remove(Path::new(PINS_FILE))?;
     directory.sync()?;
-    (UNDO_FILES.iter().flatten()).try_for_each(|name| directory.remove(Path::new(name)))
+    undo::remove_all(directory)
 }
 
 /// One pinned cut, as it is stored.
@@ -64,7 +77,7 @@ pub(super) struct Pin {
     cut: Cut,
     /// The position of the last recovery point before the cut.
     position: Position,
-    /// Where the cut lies in the log. It means nothing once there is an undo file.
+    /// Where the cut lies in the log. It means nothing once the image may have gone past it.
     pub place: JournalOffset,
     undo: Option<UndoState>,
 }
@@ -77,6 +90,15 @@ impl Pin {
             place,
             undo: None,
         }
+    }
+
+    /// Whether no write that follows the cut has reached the image.
+    pub(super) fn is_in_log(&self) -> bool {
+        self.undo.is_none()
+    }
+
+    fn holder(&self) -> Holder {
+        Holder::Pin(self.cut.id)
     }
 
     /// Describes the pinned instant for a reader.
@@ -95,10 +117,8 @@ pub(super) struct Pins {
     image: Arc<Image>,
     file: LazySlot<Vec<Pin>>,
     pins: Vec<Pin>,
-    /// The open undo files, by their numbers.
-    undos: [Option<Arc<Undo>>; PINS_MAX],
     published: PinnedCuts,
-    pub patience: Patience,
+    patience: Patience,
     /// Set until the files have been read, and again after any error, because the device may then hold
     /// either the old list or the new one. The image must not change meanwhile.
     is_unknown: bool,
@@ -118,8 +138,7 @@ impl Pins {
             image: Arc::clone(image),
             file: LazySlot::Absent,
             pins: Vec::new(),
-            undos: Default::default(),
-            published: Arc::clone(published),
+            published: published.clone(),
             patience,
             is_unknown: true,
             has_changed_files: false,
@@ -128,6 +147,8 @@ impl Pins {
 
     /// Reads the files, unless memory is known to match them. Damaged pins are discarded.
     pub(super) fn reload(&mut self) -> io::Result<()> {
+        // The history judges its own files.
+        self.image.history().load(&self.image)?;
         if !self.is_unknown {
             return Ok(());
         }
@@ -138,12 +159,21 @@ impl Pins {
                 tracing::error!(%error, "a standby's common point is damaged, and is given up");
                 self.discard_all()
             }
+            Err(error)
+                if is_out_of_space(&error)
+                    && self
+                        .pins
+                        .iter()
+                        .any(|it| it.undo.is_some_and(|it| it != UndoState::IN_HISTORY)) =>
+            {
+                tracing::error!(%error, "a standby has no space to convert its common point");
+                self.discard_all()
+            }
             result => result,
         }
     }
 
     fn read_files(&mut self) -> io::Result<()> {
-        self.close_undos();
         self.pins.clear();
         self.file = LazySlot::Absent;
         // A creation or a removal that failed halfway may have reached only the cache.
@@ -152,17 +182,82 @@ impl Pins {
         }
         if let Some((slot, pins)) = Slot::open(&*self.directory, Path::new(PINS_FILE))? {
             (self.file, self.pins) = (LazySlot::Open(slot), pins);
-            for state in self.pins.iter().filter_map(|pin| pin.undo) {
-                let undo = Undo::open(&*self.directory, state, &self.image)?;
-                self.undos[state.number] = Some(Arc::new(undo));
-            }
+            self.import_undo_files()?;
+            self.forget_given_up();
             // What was read may be what a failed sync left in the cache.
             self.store()?;
-            self.remove_unused_undos()?;
+            undo::remove_all(&*self.directory)?;
         }
+        self.release_layers()?;
         self.is_unknown = false;
         self.publish();
         Ok(())
+    }
+
+    /// Moves the pins that version 11 has left into the history. The list must then be stored.
+    fn import_undo_files(&mut self) -> io::Result<()> {
+        let is_old = |pin: &Pin| pin.undo.is_some_and(|it| it != UndoState::IN_HISTORY);
+        if self.pins.iter().any(is_old) {
+            // That version may have changed the image.
+            self.image.history().release(&self.image, |_| true)?;
+            for pin in self.pins.iter().filter(|it| is_old(it)) {
+                (pin.undo.expect("it has an undo file")).import(
+                    &*self.directory,
+                    &self.image,
+                    pin.holder(),
+                )?;
+            }
+            (self.pins.iter_mut().filter(|it| is_old(it)))
+                .for_each(|it| it.undo = Some(UndoState::IN_HISTORY));
+        }
+        Ok(())
+    }
+
+    /// Undoes [`Pins::import_undo_files`], unless the history has other holders too. The image must not change any more.
+    pub(super) fn store_as_undo_files(&mut self) -> io::Result<()> {
+        self.forget_given_up();
+        let holders = self.image.history().holders();
+        if holders.is_empty() || !holders.iter().all(|it| matches!(it, Holder::Pin(_))) {
+            return Ok(());
+        }
+        self.expect_known()?;
+        self.is_unknown = true;
+        for (number, pin) in self
+            .pins
+            .iter_mut()
+            .filter(|it| !it.is_in_log())
+            .enumerate()
+        {
+            let state = UndoState::export(&*self.directory, &self.image, pin.holder(), number);
+            pin.undo = Some(state.inspect_err(|_| drop(undo::remove_all(&*self.directory)))?);
+        }
+        self.store()?;
+        self.image.history().release(&self.image, |_| true)
+    }
+
+    /// Forgets the pins that the history has had to give up.
+    fn forget_given_up(&mut self) {
+        let holders = self.image.history().holders();
+        (self.pins).retain(|pin| pin.is_in_log() || holders.contains(&pin.holder()));
+    }
+
+    /// Has the history release the cuts that are not pinned there.
+    fn release_layers(&self) -> io::Result<()> {
+        let is_pinned =
+            |holder| (self.pins.iter()).any(|it| !it.is_in_log() && it.holder() == holder);
+        let is_released = |holder| matches!(holder, Holder::Pin(_)) && !is_pinned(holder);
+        match self.image.history().holders().into_iter().any(is_released) {
+            true => self.image.history().release(&self.image, is_released),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails unless memory is known to match the files. The image must not change otherwise.
+    pub(super) fn expect_known(&self) -> io::Result<()> {
+        match self.is_unknown {
+            true => Err(VolumeError::Recovering.into()),
+            false => Ok(()),
+        }
     }
 
     /// Durably gives up every pin. It needs no free space, and works in any state.
@@ -171,28 +266,18 @@ impl Pins {
             return Ok(());
         }
         (self.is_unknown, self.has_changed_files) = (true, true);
-        self.published.lock().clear();
-        self.close_undos();
+        self.published.0.lock().clear();
         self.pins.clear();
         self.file = LazySlot::Absent;
         self.directory.remove(Path::new(PINS_FILE))?;
         self.directory.sync()?;
-        self.remove_unused_undos()?;
+        undo::remove_all(&*self.directory)?;
+        // They stay released even so, and the next write stores that or gives up the whole history.
+        if let Err(error) = self.release_layers() {
+            tracing::warn!(%error, "cannot free the layers of a common point yet");
+        }
         self.is_unknown = false;
         Ok(())
-    }
-
-    /// Fails if the drive refuses a write to a new file too, for another reason than a lack of space.
-    pub(super) fn check_drive(&self) -> io::Result<()> {
-        let name = Path::new(PROBE_FILE);
-        let written = self.directory.create(name).and_then(|file| {
-            file.write_at(&[&[1; 4096]], 0)?;
-            file.sync()
-        });
-        match written.and(self.directory.remove(name)) {
-            Err(error) if is_out_of_space(&error) => Ok(()),
-            result => result,
-        }
     }
 
     /// Stores `arrived`, as far as there is room. Their places must be durable in the log, and no
@@ -202,6 +287,7 @@ impl Pins {
             return Ok(());
         }
         self.change(|this| {
+            this.forget_given_up();
             this.pins.extend(arrived);
             this.pins.truncate(PINS_MAX);
             this.store()?;
@@ -225,41 +311,39 @@ impl Pins {
             this.publish();
             this.store()?;
             crash::point("pin-after-release");
-            this.remove_unused_undos()
+            this.release_layers()?;
+            this.image.history().merge_unwanted(&this.image);
+            Ok(())
         })
     }
 
-    /// Returns the pin of `cut`, and its undo file if it has one.
-    pub(super) fn find(&self, cut: CutId) -> Option<(Pin, Option<Arc<Undo>>)> {
+    /// Returns the pin of `cut`.
+    pub(super) fn find(&self, cut: CutId) -> Option<Pin> {
         let pin = self.pins.iter().find(|pin| pin.cut.id == cut);
-        let pin = pin.filter(|_| !self.is_unknown)?;
-        let undo = pin.undo.and_then(|state| self.undos[state.number].clone());
-        Some((pin.clone(), undo))
+        pin.filter(|_| !self.is_unknown).cloned()
     }
 
-    /// Returns the places of the pins that have no undo file, in the log's order.
+    /// Returns the places of the pins that are in the log, in its order.
     pub(super) fn places(&self) -> impl Iterator<Item = JournalOffset> {
-        let in_log = self.pins.iter().filter(|pin| pin.undo.is_none());
+        let in_log = self.pins.iter().filter(|pin| pin.is_in_log());
         in_log.map(|pin| pin.place)
     }
 
-    /// Gives an undo file to each pin up to `folded`. The image must hold exactly the writes before that
+    /// Has the history take each pin up to `folded`. The image must hold exactly the writes before that
     /// place, and so equals each of those cuts.
     pub(super) fn pass(&mut self, folded: JournalOffset) -> io::Result<()> {
-        let is_reached = move |pin: &Pin| pin.undo.is_none() && pin.place <= folded;
+        let is_reached = move |pin: &Pin| pin.is_in_log() && pin.place <= folded;
         if !self.pins.iter().any(is_reached) {
             return Ok(());
         }
         self.change(|this| {
-            this.image.sync()?;
             for pin in this.pins.iter_mut().filter(|pin| is_reached(pin)) {
-                let number = this.undos.iter().position(Option::is_none);
-                let number = number.ok_or(io::ErrorKind::InvalidData)?;
-                let (undo, state) =
-                    Undo::create(&*this.directory, number, this.image.size_bytes())?;
-                (this.undos[number], pin.undo) = (Some(Arc::new(undo)), Some(state));
+                this.image.history().take(&this.image, pin.holder())?;
+                pin.undo = Some(UndoState::IN_HISTORY);
             }
-            this.store()
+            this.store()?;
+            this.publish();
+            Ok(())
         })
     }
 
@@ -270,9 +354,9 @@ impl Pins {
         self.drop_those_in_log()
     }
 
-    /// Releases the pins that have no undo file.
+    /// Releases the pins that are in the log.
     pub(super) fn drop_those_in_log(&mut self) -> io::Result<()> {
-        self.retain_pins(|pin| pin.undo.is_some())
+        self.retain_pins(|pin| !pin.is_in_log())
     }
 
     /// Whether it is known that no pin is stored.
@@ -280,46 +364,10 @@ impl Pins {
         !self.is_unknown && self.pins.is_empty()
     }
 
-    /// Durably saves the blocks that `writes` are about to change, for each pin with an undo file.
-    pub(super) fn save(&mut self, writes: &[WriteOp]) -> io::Result<()> {
-        self.change(|this| {
-            let mut has_saved = false;
-            for state in this.pins.iter_mut().filter_map(|pin| pin.undo.as_mut()) {
-                let undo = this.undos[state.number]
-                    .as_ref()
-                    .expect("a pin's undo file is open");
-                let unsaved = undo.unsaved(writes, &this.image)?;
-                let mut rest = &unsaved[..];
-                while !rest.is_empty() {
-                    let (mut bytes, bytes_max) = (0, this.directory.limits().fold_bytes);
-                    let fitting = rest.iter().take_while(|piece| {
-                        let fits = bytes < bytes_max;
-                        bytes += piece.end - piece.start;
-                        fits
-                    });
-                    let step;
-                    (step, rest) = rest.split_at(fitting.count());
-                    expect_room(&*this.directory, bytes)?;
-                    undo.save(step, &this.image)?;
-                }
-                if !unsaved.is_empty() {
-                    undo.sync(state)?;
-                    has_saved = true;
-                }
-            }
-            if has_saved {
-                crash::point("undo-before-store");
-                this.store()?;
-            }
-            Ok(())
-        })
-    }
-
     /// Runs a step that changes the files. If that finds no space or a bad sector, all pins are given up.
     fn change(&mut self, step: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
-        if std::mem::replace(&mut self.is_unknown, true) {
-            return Err(VolumeError::Recovering.into());
-        }
+        self.expect_known()?;
+        self.is_unknown = true;
         match step(self).map_err(|error| self.patience.judge_for(Stake::CommonPoint, error)) {
             Ok(()) => self.is_unknown = false,
             Err(error) if is_corrupt(&error) => {
@@ -341,23 +389,7 @@ impl Pins {
     }
 
     fn publish(&self) {
-        *self.published.lock() = self.pins.iter().map(|pin| pin.cut.clone()).collect();
-    }
-
-    fn close_undos(&mut self) {
-        let undos = std::mem::take(&mut self.undos);
-        undos.into_iter().flatten().for_each(|undo| undo.close());
-    }
-
-    /// Removes the undo files of released pins. A reader that has one open can go on using it.
-    fn remove_unused_undos(&mut self) -> io::Result<()> {
-        for (number, files) in UNDO_FILES.iter().enumerate() {
-            let mut used = self.pins.iter().filter_map(|pin| pin.undo);
-            if used.all(|state| state.number != number) {
-                self.undos[number] = None;
-                (files.iter()).try_for_each(|name| self.directory.remove(Path::new(name)))?;
-            }
-        }
-        Ok(())
+        let cuts = self.pins.iter().map(|it| (it.cut.clone(), it.is_in_log()));
+        *self.published.0.lock() = cuts.collect();
     }
 }

@@ -1,0 +1,416 @@
+//! The lasting layers of one copy, and the file that lists them.
+//!
+//! Invariant: the image changes only while the stored list is the one in memory, and names the layer that is being written.
+//! So a layer is listed as a *spare* before it is begun. Suppose that a crash follows the beginning of a backup's layer, and
+//! comes before the list says whose it is. The layer is then found with no holder, and the older instants still read from it.
+//!
+//! A newest layer that has lost its end would pass for a whole one, and its instants would show new data. So the witness has its
+//! length after each batch, and the list has it a moment later, for the sake of a power cut.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Holder;
+use super::appender::Appender;
+use super::layer::{Layer, SLOTS_MAX, slots_within};
+use crate::error::{Corruption, VolumeError};
+use crate::image::Image;
+use crate::storage::{Directory, LazySlot, Slot, Witness, Word, is_corrupt};
+
+pub(super) const LIST_FILE: &str = "history";
+/// The most layers that a chain has. Their list must fit into a [`Slot`].
+const LAYERS_MAX: u16 = 300;
+
+/// The value in [`LIST_FILE`].
+#[derive(Debug, Serialize, Deserialize)]
+struct StoredChain {
+    salt: u64,
+    slots: u32,
+    next_serial: u32,
+    /// No layer's file has a higher number than this, even if it is not listed.
+    names: u16,
+    /// Oldest first.
+    layers: Vec<StoredLayer>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct StoredLayer {
+    serial: u32,
+    name: u16,
+    /// It is left out if the layer before has the same.
+    size_bytes: Option<u64>,
+    /// This many entries are durable. Any others count only if the layer `is_open`.
+    length: u32,
+    is_open: bool,
+    holders: Vec<Holder>,
+}
+
+/// One layer of a chain.
+#[derive(Clone, Debug)]
+pub(super) struct Link {
+    pub layer: Arc<Layer>,
+    pub holders: Vec<Holder>,
+    name: u16,
+}
+
+/// A copy's lasting layers. Every method blocks. After an error, [`Chain::make_ready`] must succeed before the image changes.
+#[derive(Debug)]
+pub(super) struct Chain {
+    directory: Arc<dyn Directory>,
+    witness: Arc<Witness>,
+    /// How long the newest layer is in the stored list.
+    stored_length: u32,
+    /// Oldest first.
+    pub links: Vec<Link>,
+    spare: Option<Link>,
+    /// It writes the newest layer. After an error there is none.
+    pub appender: Option<Appender>,
+    /// The layers that a crash has left open, apart from the newest.
+    unrecovered: Vec<Arc<Layer>>,
+    file: LazySlot<StoredChain>,
+    salt: u64,
+    slots: u32,
+    next_serial: u32,
+    names: u16,
+    /// The files that the stored list may still name, and that go once it does not.
+    doomed: Vec<u16>,
+    /// Whether there is a list that has not been read yet.
+    pub is_unread: bool,
+    pub is_stored: bool,
+}
+
+fn file_name(name: u16) -> PathBuf {
+    format!("layer.{name}").into()
+}
+
+/// Returns the names that the files of the chain in `directory` may have. The list comes last.
+pub(super) fn file_names(directory: &dyn Directory) -> io::Result<Vec<PathBuf>> {
+    let names = match Slot::<StoredChain>::read(directory, Path::new(LIST_FILE)) {
+        Ok(None) => return Ok(Vec::new()),
+        Ok(Some(stored)) => stored.names.min(LAYERS_MAX),
+        Err(error) if is_corrupt(&error) => LAYERS_MAX,
+        Err(error) => return Err(error),
+    };
+    Ok(Vec::from_iter(
+        (0..=names).map(file_name).chain([LIST_FILE.into()]),
+    ))
+}
+
+/// Durably removes the chain whose layers have numbers up to `names`. That needs no free space.
+fn erase(directory: &dyn Directory, names: u16) -> io::Result<()> {
+    // The list goes last, so that no layer is forgotten. One that is missing takes the older ones with it.
+    (0..=names).try_for_each(|name| directory.remove(&file_name(name)))?;
+    directory.sync()?;
+    directory.remove(Path::new(LIST_FILE))?;
+    directory.sync()
+}
+
+/// Durably removes the chain of a copy that is not open, because its image may have changed without it.
+pub(crate) fn remove_history(directory: &dyn Directory) -> io::Result<()> {
+    match super::exists(directory)? {
+        true => erase(directory, LAYERS_MAX),
+        false => Ok(()),
+    }
+}
+
+impl Chain {
+    pub(super) fn open(directory: &Arc<dyn Directory>, witness: &Arc<Witness>) -> io::Result<Self> {
+        let is_unread = super::exists(&**directory)?;
+        if !is_unread {
+            witness.set(Word::LastLayer, 0);
+        }
+        Ok(Self {
+            directory: Arc::clone(directory),
+            witness: Arc::clone(witness),
+            stored_length: 0,
+            links: Vec::new(),
+            spare: None,
+            appender: None,
+            unrecovered: Vec::new(),
+            file: LazySlot::Absent,
+            salt: 0,
+            slots: slots_within(directory.limits()),
+            next_serial: 0,
+            names: if is_unread { LAYERS_MAX } else { 0 },
+            doomed: Vec::new(),
+            is_unread,
+            is_stored: !is_unread,
+        })
+    }
+
+    fn read_list(&mut self, image: &Image) -> io::Result<()> {
+        let directory = &*self.directory;
+        let opened = Slot::<StoredChain>::open(directory, Path::new(LIST_FILE))?;
+        let (slot, stored) = opened.ok_or(Corruption::HistoryList)?;
+        let witnessed = self.witness.get(Word::LastLayer);
+        let [length_min, last_serial] = [0, 32]
+            .map(|shift| u32::try_from(witnessed >> shift & u64::from(u32::MAX)).unwrap_or(0));
+        let is_sound = (witnessed == 0 || last_serial < stored.next_serial)
+            && (1..=SLOTS_MAX).contains(&stored.slots)
+            && stored.names <= LAYERS_MAX
+            && stored
+                .layers
+                .is_sorted_by(|one, next| one.serial < next.serial)
+            && (stored.layers.iter()).all(|it| {
+                it.name < stored.names && it.serial < stored.next_serial && it.length < u32::MAX / 2
+            });
+        if !is_sound {
+            return Err(Corruption::HistoryList.into());
+        }
+        let (mut links, mut open, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        for it in stored.layers {
+            size_bytes = it.size_bytes.unwrap_or(size_bytes);
+            let file = directory.open(&file_name(it.name))?;
+            let Some(file) = file.filter(|_| size_bytes <= image.size_bytes()) else {
+                tracing::warn!(
+                    "a layer is missing, so its instant and all older ones are given up"
+                );
+                (links, open) = (Vec::new(), Vec::new());
+                continue;
+            };
+            file.claim()?;
+            let data_bytes = file.allocated_bytes()?;
+            let layer = Arc::new(Layer::new(
+                file,
+                stored.salt,
+                it.serial,
+                stored.slots,
+                size_bytes,
+            ));
+            let length_min = if it.serial == last_serial {
+                length_min
+            } else {
+                0
+            };
+            layer.publish(it.length.max(length_min), data_bytes);
+            open.extend(it.is_open.then(|| Arc::clone(&layer)));
+            let (holders, name) = (it.holders, it.name);
+            links.push(Link {
+                layer,
+                holders,
+                name,
+            });
+        }
+        open.retain(|layer| {
+            links
+                .last()
+                .is_some_and(|newest| newest.layer.serial != layer.serial)
+        });
+        self.doomed = Vec::from_iter(
+            (0..=stored.names).filter(|name| links.iter().all(|it| it.name != *name)),
+        );
+        (self.links, self.unrecovered, self.file) = (links, open, LazySlot::Open(slot));
+        (self.salt, self.slots) = (stored.salt, stored.slots);
+        (self.next_serial, self.names, self.is_unread) = (stored.next_serial, stored.names, false);
+        Ok(())
+    }
+
+    /// Whether the image may change, once its old blocks have been saved. This does no I/O.
+    pub(super) fn is_ready(&self) -> bool {
+        self.is_stored && (self.links.is_empty() || self.appender.is_some())
+    }
+
+    /// Reads, recovers and stores whatever an opening or an error has left undone.
+    pub(super) fn make_ready(&mut self, image: &Image) -> io::Result<()> {
+        if self.is_unread {
+            self.read_list(image)?;
+        }
+        while let Some(layer) = self.unrecovered.last() {
+            Appender::recover(Arc::clone(layer), image)?;
+            self.unrecovered.pop();
+        }
+        if let Some(newest) = self.links.last().filter(|_| self.appender.is_none()) {
+            self.appender = Some(Appender::recover(Arc::clone(&newest.layer), image)?);
+        }
+        self.store_if_changed()
+    }
+
+    /// Stores the list if that has changed, and then removes the files that it no longer names.
+    pub(super) fn store_if_changed(&mut self) -> io::Result<()> {
+        if self.is_stored || self.is_unread {
+            return Ok(());
+        } else if matches!(self.file, LazySlot::Closed) {
+            return Err(VolumeError::Closed.into());
+        } else if self.links.is_empty() && self.spare.is_none() {
+            self.file = LazySlot::Absent;
+            self.witness.set(Word::LastLayer, 0);
+            erase(&*self.directory, self.names)?;
+            (self.names, self.doomed) = (0, Vec::new());
+        } else {
+            let stored = self.describe();
+            (self.file).store(&*self.directory, Path::new(LIST_FILE), &stored)?;
+            self.stored_length = self.newest_length();
+            while let Some(name) = self.doomed.last() {
+                self.directory.remove(&file_name(*name))?;
+                self.doomed.pop();
+            }
+        }
+        self.is_stored = true;
+        Ok(())
+    }
+
+    fn newest_length(&self) -> u32 {
+        self.links.last().map_or(0, |it| it.layer.length())
+    }
+
+    /// Tells the witness how long the newest layer is. Call this before the image changes. It does no I/O.
+    pub(super) fn tell_witness(&self) {
+        if let Some(Link { layer, .. }) = self.links.last() {
+            (self.witness).set(
+                Word::LastLayer,
+                u64::from(layer.serial) << 32 | u64::from(layer.length()),
+            );
+        }
+    }
+
+    /// Whether the newest layer is longer than the stored list says.
+    pub(super) fn has_grown(&self) -> bool {
+        !self.links.is_empty() && self.newest_length() != self.stored_length
+    }
+
+    fn describe(&self) -> StoredChain {
+        let mut size_bytes = None;
+        let layers = (self.links.iter().chain(&self.spare).enumerate()).map(|(index, link)| {
+            let Link {
+                layer,
+                holders,
+                name,
+            } = link;
+            let own = Some(layer.size_bytes);
+            StoredLayer {
+                serial: layer.serial,
+                name: *name,
+                size_bytes: own.filter(|_| std::mem::replace(&mut size_bytes, own) != own),
+                length: layer.length(),
+                is_open: index + 1 >= self.links.len()
+                    || self.unrecovered.iter().any(|it| it.serial == layer.serial),
+                holders: holders.clone(),
+            }
+        });
+        StoredChain {
+            salt: self.salt,
+            slots: self.slots,
+            next_serial: self.next_serial,
+            names: self.names,
+            layers: layers.collect(),
+        }
+    }
+
+    /// Makes sure that [`Chain::begin`] needs no I/O for a disk of `size_bytes`. The chain must be ready.
+    pub(super) fn prepare(&mut self, size_bytes: u64) -> io::Result<()> {
+        if let Some(unfit) = self.spare.take_if(|it| it.layer.size_bytes != size_bytes) {
+            self.doom(&unfit);
+            self.store_if_changed()?;
+        }
+        if self.spare.is_some() {
+            return Ok(());
+        }
+        let name = (0..LAYERS_MAX).find(|name| self.links.iter().all(|it| it.name != *name));
+        let name = name.ok_or(VolumeError::HistoryFull)?;
+        if self.links.is_empty() {
+            self.salt = self.directory.salt()?;
+        }
+        let file = self.directory.create(&file_name(name))?;
+        file.claim()?;
+        self.directory.sync()?;
+        let layer = Layer::new(file, self.salt, self.next_serial, self.slots, size_bytes).into();
+        (self.next_serial, self.names) = (self.next_serial + 1, self.names.max(name + 1));
+        let holders = Vec::new();
+        (self.spare, self.is_stored) = (
+            Some(Link {
+                layer,
+                holders,
+                name,
+            }),
+            false,
+        );
+        self.store_if_changed().inspect_err(|_| self.drop_spare())
+    }
+
+    fn drop_spare(&mut self) {
+        if let Some(spare) = self.spare.take() {
+            self.doom(&spare);
+        }
+    }
+
+    /// Begins a layer for the instant that the image is at, and returns its serial number. No write may be under way.
+    pub(super) fn begin(&mut self, size_bytes: u64) -> io::Result<u32> {
+        self.prepare(size_bytes)?;
+        let link = self.spare.take().expect("it has been prepared");
+        self.appender = Some(Appender::new(Arc::clone(&link.layer)));
+        self.links.push(link);
+        Ok(self.links[self.links.len() - 1].layer.serial)
+    }
+
+    pub(super) fn position(&self, serial: u32) -> Option<usize> {
+        self.links.iter().position(|it| it.layer.serial == serial)
+    }
+
+    /// Durably has `holder` keep the instant of layer `serial`, and no other. The image must have been synced since that.
+    pub(super) fn hold(&mut self, serial: u32, holder: Holder) -> io::Result<()> {
+        let index = self.position(serial).ok_or(VolumeError::InstantGivenUp)?;
+        self.release(|it| it == holder);
+        self.links[index].holders.push(holder);
+        self.is_stored = false;
+        self.store_if_changed()
+            .inspect_err(|_| self.release(|it| it == holder))
+    }
+
+    /// Forgets the holders that are `unwanted`. This does no I/O.
+    pub(super) fn release(&mut self, unwanted: impl Fn(Holder) -> bool) {
+        for link in &mut self.links {
+            let count = link.holders.len();
+            link.holders.retain(|it| !unwanted(*it));
+            self.is_stored &= link.holders.len() == count;
+        }
+    }
+
+    fn doom(&mut self, link: &Link) {
+        self.unrecovered.retain(|it| it.serial != link.layer.serial);
+        self.doomed.push(link.name);
+        self.is_stored = false;
+    }
+
+    /// Forgets the oldest `count` layers, and returns them. This does no I/O.
+    pub(super) fn drop_oldest(&mut self, count: usize) -> Vec<Link> {
+        let dropped = Vec::from_iter(self.links.drain(..count));
+        dropped.iter().for_each(|link| self.doom(link));
+        self.appender.take_if(|_| self.links.is_empty());
+        dropped
+    }
+
+    /// Forgets everything, even what has not been read, so that storing needs no space. This does no I/O.
+    pub(super) fn drop_all(&mut self) -> Vec<Link> {
+        self.drop_spare();
+        self.is_unread = false;
+        self.drop_oldest(self.links.len())
+    }
+
+    /// Forgets the layer at `index`, whose blocks `before` has durably added to the one before it. This does no I/O.
+    pub(super) fn drop_merged(&mut self, index: usize, mut before: Appender) {
+        before.publish();
+        let link = self.links.remove(index);
+        self.doom(&link);
+        if index == self.links.len() {
+            self.appender = Some(before);
+        }
+    }
+
+    /// Stores how long the newest layer is, so that its loss would be noticed, and refuses every later change.
+    pub(super) fn close(&mut self) -> io::Result<()> {
+        if self.is_closed() {
+            return Ok(());
+        }
+        self.is_stored &= !self.has_grown();
+        let stored = self.store_if_changed();
+        self.file = LazySlot::Closed;
+        stored
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        matches!(self.file, LazySlot::Closed)
+    }
+}

@@ -1,0 +1,599 @@
+//! Frozen views, which go on seeing one instant of the disk while the image moves past it.
+//!
+//! Invariant: a read returns the view's instant, or fails. Suppose that a view reads block 7 of the image just as the guest
+//! overwrites it. The block was saved before it changed, and the view looks for old blocks only after its read of the image,
+//! so it finds that one. A view that is given up instead is marked so before the image changes, and each read checks that last.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_device::{Error, Extent};
+use tidewater_ownership::DiskId;
+
+use super::appender::{Appender, OldBlocks};
+use super::index::{Index, overlay};
+use super::layer::{Layer, slots_within};
+use super::unsaved::Needs;
+use super::{History, Holder, ReaderBudget, nameless_file};
+use crate::error::VolumeError;
+use crate::image::Image;
+use crate::state::RecoveryPoint;
+use crate::storage::{Borrower, is_corrupt, is_mismatch};
+use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, overlap};
+use crate::write_op::WriteOp;
+
+/// How long a request for a view's space waits for a save, whose image may be on a volume that hangs.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A reader of a pin keeps its layer in the chain. This many may do so at different layers, which leaves room for the rest.
+const READ_LAYERS_MAX: usize = 24;
+/// Why a view is disconnected by a large trim.
+pub(super) const TRIMMED: &str = "the guest has trimmed much of it";
+
+/// What the opener of a [`FrozenView`] asks for. A number stands for a view that need not last.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// The view is given up once more old data than this would have to be kept for it.
+    pub pinned_bytes_max: u64,
+    /// Whether its instant may be made to outlast this process, as by [`crate::Volume::keep_backup`].
+    pub may_last: bool,
+}
+
+impl From<u64> for Terms {
+    fn from(pinned_bytes_max: u64) -> Self {
+        Self {
+            pinned_bytes_max,
+            may_last: false,
+        }
+    }
+}
+
+/// Whose a view is, which decides when it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Opener {
+    Owner,
+    Replica,
+    /// A backup whose instant may last, in whichever role the copy has.
+    Backup,
+    /// A stream that sends one instant to a standby which its guest has outrun.
+    Stream,
+}
+
+/// A read-only view of a standby or an owner at one instant, for example for a backup.
+///
+/// If its old blocks cannot be saved or would take too much space, the view is disconnected, and every later read fails.
+#[derive(Debug)]
+pub struct FrozenView {
+    point: RecoveryPoint,
+    image: Arc<Image>,
+    opener: Opener,
+    /// The disk's size at the instant. The image may grow past this.
+    size_bytes: u64,
+    source: Source,
+    index: Mutex<Index>,
+    index_bytes: AtomicU64,
+    /// How much old data is kept for the view.
+    pinned_bytes: AtomicU64,
+    pinned_bytes_max: u64,
+    /// Why the view has been disconnected, if it has.
+    disconnected: OnceLock<String>,
+    /// Present if the reader is a tenant's, with the disk that it counts for.
+    budget: OnceLock<(Arc<ReaderBudget>, DiskId)>,
+}
+
+/// Where a view's old blocks are.
+#[derive(Debug)]
+enum Source {
+    Private(Private),
+    /// In the chain, from the layer `serial` on.
+    Chain {
+        serial: u32,
+        /// What those layers held already for another's sake.
+        earlier_bytes: u64,
+        /// The holder whose export this view is.
+        holder: OnceLock<Holder>,
+    },
+}
+
+/// A layer in a file with no name, so that its space is freed with its view.
+#[derive(Debug)]
+struct Private {
+    layer: Arc<Layer>,
+    saved: Arc<BlockBitmap>,
+    /// A caller that has given up its wait for a save may have left that running.
+    appender: Mutex<Appender>,
+    /// The only blocks that will be read, if the view is a stream's.
+    kept: OnceLock<Arc<BlockBitmap>>,
+}
+
+impl FrozenView {
+    /// Opens a view of `image` as it is now, which is `point`. No write may be under way, unless the view is a stream's.
+    pub(crate) fn open(
+        image: &Arc<Image>,
+        opener: Opener,
+        point: RecoveryPoint,
+        terms: Terms,
+    ) -> io::Result<Arc<Self>> {
+        let (history, size_bytes) = (image.history(), image.size_bytes());
+        if terms.may_last {
+            return history.change(image, |chain| {
+                let source = Source::chain(chain.begin(size_bytes)?, 0);
+                Ok(Self::new(image, opener, point, terms, size_bytes, source))
+            });
+        }
+        let directory = &*history.directory;
+        let (file, slots) = (nameless_file(directory)?, slots_within(directory.limits()));
+        let appender =
+            Appender::new(Layer::new(file, directory.salt()?, 0, slots, size_bytes).into());
+        let source = Source::Private(Private {
+            layer: Arc::clone(&appender.layer),
+            saved: Arc::clone(&appender.saved),
+            appender: appender.into(),
+            kept: OnceLock::new(),
+        });
+        Ok(Self::new(image, opener, point, terms, size_bytes, source))
+    }
+
+    /// Opens a view of the instant that `holder` keeps, if it keeps any. That instant stays for as long as the view does.
+    pub(crate) fn open_held(
+        image: &Arc<Image>,
+        holder: Holder,
+        point: RecoveryPoint,
+        terms: Terms,
+    ) -> io::Result<Option<Arc<Self>>> {
+        image.history().change(image, |chain| {
+            let Some(index) = chain
+                .links
+                .iter()
+                .position(|it| it.holders.contains(&holder))
+            else {
+                return Ok(None);
+            };
+            let only_read = chain.links.iter().filter(|it| it.holders.is_empty());
+            if holder.is_precious() && only_read.count() >= READ_LAYERS_MAX {
+                return Err(VolumeError::HistoryFull.into());
+            }
+            let (layer, later) = (&chain.links[index].layer, &chain.links[index..]);
+            let bytes = later.iter().map(|it| it.layer.data_bytes()).sum();
+            let source = Source::chain(layer.serial, if holder.is_precious() { bytes } else { 0 });
+            let view = Self::new(
+                image,
+                Opener::Replica,
+                point,
+                terms,
+                layer.size_bytes,
+                source,
+            );
+            if !holder.is_precious() {
+                view.set_holder(holder);
+                view.pinned_bytes.store(bytes, Ordering::Relaxed);
+            }
+            Ok(Some(view))
+        })
+    }
+
+    fn new(
+        image: &Arc<Image>,
+        opener: Opener,
+        point: RecoveryPoint,
+        terms: Terms,
+        size_bytes: u64,
+        source: Source,
+    ) -> Arc<Self> {
+        let history = image.history();
+        let view = Arc::new(Self {
+            point,
+            image: Arc::clone(image),
+            opener: if terms.may_last {
+                Opener::Backup
+            } else {
+                opener
+            },
+            size_bytes,
+            source,
+            index: Index::new(&history.directory, size_bytes).into(),
+            index_bytes: 0.into(),
+            pinned_bytes: 0.into(),
+            pinned_bytes_max: terms.pinned_bytes_max,
+            disconnected: OnceLock::new(),
+            budget: OnceLock::new(),
+        });
+        history.add_view(&view);
+        (history.directory.reserve()).add_borrower(Arc::<Self>::downgrade(&view));
+        view
+    }
+
+    /// Durably has `holder` keep this view's instant, which must be one that may last. It blocks.
+    pub(crate) fn keep_for(&self, holder: Holder) -> io::Result<()> {
+        let serial = self.serial().ok_or(VolumeError::InstantGivenUp)?;
+        // The blocks that have changed since the instant are durable in the layers, and this sees to the others.
+        self.image.sync()?;
+        self.history().change(&self.image, |chain| {
+            self.set_holder(holder);
+            self.check().map_err(io::Error::other)?;
+            chain.hold(serial, holder)
+        })
+    }
+
+    fn set_holder(&self, new: Holder) {
+        if let Source::Chain { holder, .. } = &self.source {
+            holder.get_or_init(|| new);
+        }
+    }
+
+    fn history(&self) -> &History {
+        self.image.history()
+    }
+
+    fn private(&self) -> Option<&Private> {
+        match &self.source {
+            Source::Private(private) => Some(private),
+            Source::Chain { .. } => None,
+        }
+    }
+
+    /// Returns the number of the view's layer, if that is in the chain.
+    pub(super) fn serial(&self) -> Option<u32> {
+        match self.source {
+            Source::Private(_) => None,
+            Source::Chain { serial, .. } => Some(serial),
+        }
+    }
+
+    pub(super) fn holder(&self) -> Option<Holder> {
+        match &self.source {
+            Source::Private(_) => None,
+            Source::Chain { holder, .. } => holder.get().copied(),
+        }
+    }
+
+    pub(crate) fn opener(&self) -> Opener {
+        self.opener
+    }
+
+    /// Returns the recovery point that this view sees.
+    pub fn point(&self) -> RecoveryPoint {
+        self.point
+    }
+
+    /// Returns the disk's size at that recovery point.
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// Returns the image, which has moved on from the frozen view in the parts that have been saved.
+    pub(crate) fn image(&self) -> &Image {
+        &self.image
+    }
+
+    /// Reads `bytes` as they were at the recovery point. It blocks.
+    pub fn read(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
+        let data = self.read_with_marks(bytes.clone())?;
+        self.image.expect_none_lost(bytes.start, &data)?;
+        Ok(data)
+    }
+
+    /// Like [`Self::read`], for another copy of the disk. A lost sector is no error, but reads as its mark.
+    pub fn read_with_marks(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
+        self.check()?;
+        let mut buffer = self.image.read(bytes.clone())?;
+        let blocks = BlockRange::covering(bytes.clone());
+        if self
+            .private()
+            .is_none_or(|it| it.saved.next_run(blocks).is_some())
+        {
+            let runs = self.with_index(|index, layers| index.locate(layers, blocks));
+            self.judge(runs.and_then(|runs| overlay(&runs, &mut buffer, &bytes)))?;
+        }
+        self.check().map(|()| buffer)
+    }
+
+    /// Runs `look` on an index that knows all that has been saved so far, and on its layers.
+    fn with_index<T>(
+        &self,
+        look: impl FnOnce(&Index, &[Arc<Layer>]) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let index = &mut *self.index.lock();
+        let layers = match &self.source {
+            Source::Private(private) => vec![Arc::clone(&private.layer)],
+            Source::Chain { serial, .. } => self.history().layers_from(*serial)?,
+        };
+        let caught_up = index.catch_up(&layers);
+        self.index_bytes
+            .store(index.memory_bytes(), Ordering::Relaxed);
+        caught_up.and_then(|()| look(index, &layers))
+    }
+
+    /// Passes on the `result` of reading the layers. Damage to those gives the view up, unless nothing else has its instant.
+    fn judge<T>(&self, result: io::Result<T>) -> Result<T, Error> {
+        let is_replaceable = self.private().is_some() || self.opener == Opener::Backup;
+        if let Err(error) = &result {
+            if (is_mismatch(error) || is_corrupt(error))
+                && is_replaceable
+                && self.failure().is_none()
+            {
+                tracing::error!(%error, "a frozen view's saved blocks fail their checksums");
+                self.disconnect("its drive has damaged a block that was saved for it");
+            }
+            self.check()?;
+        }
+        Ok(result?)
+    }
+
+    /// Describes the data and holes in `bytes`, or in a first part of it. A hole may be reported as
+    /// data, but data is never reported as a hole. It blocks.
+    pub fn extents(&self, bytes: ByteRange) -> Result<Vec<Extent>, Error> {
+        let mut extents = self.image.extents(bytes.clone())?;
+        let mut offset = bytes.start;
+        for (index, extent) in extents.iter_mut().enumerate() {
+            let range = offset..offset + extent.length;
+            offset = range.end;
+            if extent.hole
+                && let Some(data) = self.judge(self.first_old_data_in(&range))?
+            {
+                // The image has a hole where the frozen view has data, because of a later trim. The
+                // reply ends with the hole before that data, or with the data itself if there is no
+                // such hole.
+                let hole = data.start > range.start;
+                let end = if hole { data.start } else { data.end };
+                *extent = Extent {
+                    length: end - range.start,
+                    hole,
+                };
+                extents.truncate(index + 1);
+                break;
+            }
+        }
+        self.check().map(|()| extents)
+    }
+
+    /// Returns the first part of `bytes` that this view does not take from the image. It blocks, unless the view is a stream's.
+    pub(crate) fn first_old_data_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
+        self.with_saved(bytes, |runs| runs.next())
+    }
+
+    /// Like [`Self::first_old_data_in`], for all those parts.
+    pub(crate) fn saved_in(&self, bytes: &ByteRange) -> io::Result<Vec<ByteRange>> {
+        self.with_saved(bytes, |runs| runs.collect())
+    }
+
+    fn with_saved<T>(
+        &self,
+        bytes: &ByteRange,
+        look: impl FnOnce(&mut dyn Iterator<Item = ByteRange>) -> T,
+    ) -> io::Result<T> {
+        let look = |saved: &BlockBitmap| {
+            let runs = saved.runs(BlockRange::covering(bytes.clone()));
+            Ok(look(&mut runs.filter_map(|run| {
+                overlap(&run.to_bytes(self.size_bytes), bytes)
+            })))
+        };
+        match self.private() {
+            Some(private) => look(&private.saved),
+            None => self.with_index(|index, _| look(&index.present)),
+        }
+    }
+
+    /// Has a stream's view keep `blocks` as they are now, and no others. That is its instant.
+    pub(crate) fn begin_to_keep(&self, blocks: Arc<BlockBitmap>) {
+        let is_first = self.private().is_some_and(|it| it.kept.set(blocks).is_ok());
+        assert!(is_first, "a view has one instant");
+    }
+
+    /// Tells a stream's view that `blocks` will not be read again.
+    pub(crate) fn release(&self, blocks: BlockRange) {
+        (self.private().and_then(|it| it.kept.get())).inspect(|kept| kept.clear(blocks));
+    }
+
+    /// Returns what the private layer needs, if there is one and it has an instant.
+    fn needs(&self) -> Option<Needs<'_>> {
+        let Private { saved, kept, .. } = self.private()?;
+        let kept = kept.get().map(|it| &**it);
+        (kept.is_some() || self.opener != Opener::Stream).then_some(Needs { saved, kept })
+    }
+
+    /// Whether [`Self::save`] has anything to do for `writes`. This does no I/O.
+    pub(super) fn is_touched_by(&self, writes: &[WriteOp]) -> bool {
+        self.needs().is_some_and(|it| it.is_touched_by(writes))
+    }
+
+    /// Saves what `writes` are about to overwrite in the private layer. If that fails, the view is disconnected, so that
+    /// no write ever fails because of it. It blocks.
+    pub(super) fn save(&self, writes: &[WriteOp]) {
+        let Some((private, needs)) = self.private().zip(self.needs()) else {
+            return;
+        };
+        let saved = match self.is_trimmed_much(needs, writes) {
+            Ok(true) => return self.disconnect(TRIMMED),
+            checked => checked.and_then(|_| self.try_to_save(private, needs, writes)),
+        };
+        if let Err(error) = saved {
+            tracing::warn!(%error, "cannot keep a frozen view, so its reader is disconnected");
+            self.disconnect(&error.to_string());
+        }
+    }
+
+    /// Whether this is a stream's view, and the trims among `writes` would have it save more than data writes ever can at a
+    /// time. It must not hold up the guest.
+    fn is_trimmed_much(&self, needs: Needs, writes: &[WriteOp]) -> io::Result<bool> {
+        let trims =
+            (writes.iter()).filter(|it| self.opener == Opener::Stream && it.data().is_none());
+        let mut bytes = 0;
+        for run in needs.touched_by(trims).iter() {
+            for data in self.image.data_in(run.to_bytes(self.size_bytes)) {
+                bytes += data.map(|data| data.end - data.start)?;
+                if bytes > self.history().directory.limits().saved_bytes() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn try_to_save(&self, private: &Private, needs: Needs, writes: &[WriteOp]) -> io::Result<()> {
+        let appender = &mut *private.appender.lock();
+        if !self.is_connected() {
+            return Ok(());
+        }
+        needs.for_each_step(&self.image, self.size_bytes, writes, |pieces| {
+            let mut old = OldBlocks::default();
+            for (piece, data) in pieces.iter().zip(self.image.read_all(pieces)?) {
+                old.add(piece.start / BLOCK_BYTES, &data);
+            }
+            let pinned_bytes = self.pinned_bytes() + old.data_bytes();
+            self.expect_within_limit(pinned_bytes)?;
+            // A write that fills a hole saves next to nothing, but may need the space that this view holds.
+            if pinned_bytes > 0 {
+                self.expect_room(old.data_bytes())?;
+            }
+            appender.append(old)?;
+            appender.commit(false)
+        })
+    }
+
+    fn expect_within_limit(&self, pinned_bytes: u64) -> Result<(), VolumeError> {
+        self.pinned_bytes.store(pinned_bytes, Ordering::Relaxed);
+        let bytes_max = self.pinned_bytes_max;
+        (pinned_bytes <= bytes_max)
+            .then_some(())
+            .ok_or(VolumeError::FrozenViewTooLarge { bytes_max })
+    }
+
+    /// Tells a view in the chain that its layers are about to hold `bytes`. Returns false if it has failed for that.
+    pub(super) fn admits(&self, bytes: u64) -> bool {
+        if let Source::Chain { earlier_bytes, .. } = self.source
+            && let Err(error) = self.expect_within_limit(bytes.saturating_sub(earlier_bytes))
+        {
+            tracing::warn!(%error, "cannot keep a frozen view, so its reader is disconnected");
+            self.fail(&error.to_string());
+        }
+        self.is_connected()
+    }
+
+    fn expect_room(&self, bytes: u64) -> io::Result<()> {
+        let directory = &self.history().directory;
+        let reserve = directory.reserve();
+        reserve.overwritten.give_way_to(bytes);
+        while directory.free_bytes()? < bytes + reserve.headroom_bytes() {
+            // Whoever only checks may hold a lock, or have a write that cannot wait.
+            if bytes == 0 || !reserve.await_room(bytes) {
+                return Err(VolumeError::FrozenViewWithoutRoom.into());
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn count_against(&self, budget: Arc<ReaderBudget>, disk: DiskId) {
+        self.budget.get_or_init(|| (budget, disk));
+    }
+
+    /// Has the view's budget, if it has one, disconnect whoever is beyond it. No lock may be held. It blocks.
+    pub(super) fn enforce_budget(&self) {
+        if let Some((budget, disk)) = self.budget.get() {
+            budget.enforce(*disk);
+        }
+    }
+
+    pub(crate) fn pinned_bytes_max(&self) -> u64 {
+        self.pinned_bytes_max
+    }
+
+    pub(super) fn pinned_bytes(&self) -> u64 {
+        self.pinned_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Estimates the memory that the view uses.
+    pub(super) fn memory_bytes(&self) -> u64 {
+        self.private().map_or(0, |it| it.saved.memory_bytes())
+            + self.index_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Makes every later read fail with the reason `why`. This frees nothing, and does no I/O.
+    pub(super) fn fail(&self, why: &str) {
+        self.disconnected.get_or_init(|| why.to_owned());
+    }
+
+    /// Makes every later read fail with the reason `why`, and frees the view's space. A backup ends with its view. It blocks.
+    pub fn disconnect(&self, why: &str) {
+        self.fail(why);
+        let freed = match self.private() {
+            Some(private) => {
+                let _saving = private.appender.lock();
+                private.saved.clear(private.saved.whole_disk());
+                private.layer.file.set_length(0)
+            }
+            None => self.history().release(&self.image, |_| false),
+        };
+        self.pinned_bytes.store(0, Ordering::Relaxed);
+        // A read that is under way may be waiting for the drive.
+        if let Some(mut index) = self.index.try_lock() {
+            *index = Index::new(&self.history().directory, self.size_bytes);
+        }
+        if let Err(error) = freed {
+            tracing::debug!(%error, "a frozen view's space stays in use for now");
+        }
+    }
+
+    /// Like [`Self::disconnect`], for a caller that must not wait for this view's drive.
+    pub(super) fn disconnect_without_waiting(self: Arc<Self>, why: &'static str) {
+        self.fail(why);
+        let thread = std::thread::Builder::new().name("disconnect".into());
+        if let Err(error) = thread.spawn(move || self.disconnect(why)) {
+            tracing::debug!(%error, "a frozen view's space stays in use until its reader has gone");
+        }
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        self.disconnected.get().is_none()
+    }
+
+    /// Whether a large trim has disconnected a stream's view. That is no fault of either host.
+    pub fn was_trimmed(&self) -> bool {
+        self.disconnected.get().is_some_and(|why| why == TRIMMED)
+    }
+
+    /// Returns why reads fail, if they do. This never blocks.
+    pub fn failure(&self) -> Option<&str> {
+        (self.disconnected.get().map(String::as_str)).or_else(|| self.image.failure())
+    }
+
+    /// Fails unless all that has been read from the image so far is from this view's instant. It blocks.
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        self.failure().map_or(Ok(()), |why| {
+            let why = format!("the frozen view has been given up: {why}");
+            Err(Error::MustDisconnect(why))
+        })
+    }
+}
+
+impl Source {
+    fn chain(serial: u32, earlier_bytes: u64) -> Self {
+        Self::Chain {
+            serial,
+            earlier_bytes,
+            holder: OnceLock::new(),
+        }
+    }
+}
+
+impl Borrower for FrozenView {
+    fn give_back_if_short(&self) {
+        if self.expect_room(0).is_ok() {
+            return;
+        }
+        // The lock makes a second caller wait until the space is really free.
+        let is_idle = match self.private() {
+            Some(private) => private.appender.try_lock_for(SAVE_TIMEOUT).is_some(),
+            None => self.history().chain.try_lock_for(SAVE_TIMEOUT).is_some(),
+        };
+        if is_idle
+            && self.pinned_bytes() > 0
+            && let Err(error) = self.expect_room(0)
+        {
+            tracing::warn!(%error, "cannot keep a frozen view, so its reader is disconnected");
+            self.disconnect(&error.to_string());
+        }
+    }
+}
