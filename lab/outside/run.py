@@ -6,7 +6,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parent.parent
 PROMISES = {int(number): text for number, text in re.findall(r'^- \*+P(\d+)\*+ (.*)$', (PROJECT / 'docs/promises.md').read_text(), re.M)}
-assert list(PROMISES) == list(range(1, max(PROMISES) + 1)), 'a promise is missing from docs/promises.md'
+PROMISES = dict(sorted(PROMISES.items()))
+assert set(range(1, 226)) <= set(PROMISES), 'a promise is missing from docs/promises.md'  # Later ones are numbered in tens, by subject.
 # The promises that each claim of the drills tests.
 CLAIMS = {'FlushedWriteSurvives': [1, 2, 6], 'AcknowledgedWriteIsVisible': [3], 'OnlyWrittenDataIsRead': [5, 12], 'OnlyTheOwnerWrites': [11], 'EpochsOnlyRise': [14],
           'StaleCopyIsAPoint': [16], 'MovesAreHonest': [17, 20], 'GuestsOnlyPause': [26], 'SafeHostCanBePoweredOff': [30], 'PreparationMovesNothing': [31],

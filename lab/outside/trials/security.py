@@ -68,6 +68,18 @@ def roles(_):
     assert api(VIEWER, 'GET', '/v1/disks')[0] == 200
     for role in 'viewer', 'host', 'libvirt', 'cinder', 'nova', 'bridge': judge(93, not opens(export('ash', 'follow/db', certificates[role])), f'a {role} opened a disk')
 
+def maintainers(disk):
+    tls = issue('maintainer', 'mia')
+    assert command('host cordon elm', TIDEWATER_TLS=tls).code == 0
+    for line in 'disk delete db --force', 'standby remove db', 'disk force-start db', f'disk create {disk} --from db', f'backup begin db --name {disk}', 'failover --host elm --accept-loss 1h', f'registry backup {ROOT}/{disk}':
+        answer = command(line, TIDEWATER_TLS=tls); judge(242, answer.code == 1 and 'maintainer' in answer.errors, f'`{line}` as a maintainer: {answer}')
+    judge(242, not opens(export('ash', 'follow/db', tls)), 'a maintainer opened a disk')
+    def state(): return tw('evacuation list'), tw('rollout list'), [host['cordoned'] for host in tw('host list')]
+    before = state()
+    for line in 'evacuate --host ash', 'rollout start --no-reboot --all --max-out 1', 'rebalance', 'failover --host ash':
+        judge(242, 'viewer' not in command(f'{line} --dry-run', TIDEWATER_TLS=VIEWER).errors, f'a viewer cannot make a dry run of `{line}`')
+        judge((93, 242), command(line, TIDEWATER_TLS=VIEWER).code == 1 and state() == before, f'a viewer has changed something with `{line}`')
+
 def browsers(_):
     own = f'https://{IP}:7400'
     for headers in {'Origin': 'https://example.org'}, {'Origin': 'https://example.org', 'Tidewater-Dashboard': '1'}, {'Origin': 'null'}, {'Origin': own}, {'Origin': own, 'Tidewater-Dashboard': '1'}:
@@ -194,4 +206,4 @@ def keep_logs_and_clean():
     if os.environ.get('RIG_LOGS'): sp.run(f'mkdir -p $RIG_LOGS; cp {ROOT}/*.log $RIG_LOGS', shell=True)
     rig.clean()
 
-play([strangers, other_tenants, roles, browsers, imports, revocation, tokens, hostile_input, captured_host], keep_logs_and_clean, settle)
+play([strangers, other_tenants, roles, maintainers, browsers, imports, revocation, tokens, hostile_input, captured_host], keep_logs_and_clean, settle)

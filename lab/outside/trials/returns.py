@@ -1,0 +1,111 @@
+"""Old images that must prove themselves: standbys before a promotion, and retired copies before a return. Each may have been changed behind its agent's back."""
+import ctypes
+import shutil
+from pathlib import Path
+
+from _hosts import *
+
+CHANGES = 'none', 'flip', 'punch', 'older block', 'older image'
+
+
+def settle_one_block(disk, guest, host):
+    "Keeps the guest to the disk's first half. Returns a block of the other that it has just written, and the image from before that."
+    guest.pick = lambda: range(first := draw.randrange(FIRST, SECTORS // 2 - 64), first + draw.choice((1, 3, 8, 64)))
+    block, image = draw.randrange(SECTORS // 16, SECTORS // 8), Path(image_of(disk, host))
+    shutil.copy(image, f'{ROOT}/older')
+    with guest.idle():
+        guest.ledger.write(guest.link, range(block * 8, block * 8 + 8))
+        guest.ledger.flush(guest.link)
+    assert eventually(lambda: not guest.ledger.wrong(image.read_bytes()[block * 4096:][:4096], block * 8)), 'the image lacks a write'
+    return block, Path(f'{ROOT}/older').read_bytes()
+
+
+def change(image, how, block, older):
+    "As a drive would, this leaves the file's time alone."
+    before = os.stat(image)
+    with open(image, 'r+b', buffering=0) as file:
+        if how == 'flip':
+            os.pwrite(file.fileno(), b'Z', block * 4096 + 3000)
+        elif how == 'punch':
+            assert not ctypes.CDLL(None).fallocate(file.fileno(), 3, ctypes.c_long(block * 4096), ctypes.c_long(4096))
+        elif how != 'none':
+            first, length = (block * 4096, 4096) if how == 'older block' else (len(older) // 2, len(older) // 2)
+            os.pwrite(file.fileno(), older[first:first + length], first)
+        os.fsync(file.fileno())
+    if how != 'none':
+        os.utime(image, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def audit_without(hosts, guest, promises):
+    "No other copy can mend a block while the disk is read."
+    for host in hosts:
+        stop(host)
+    if judge(78, guest.goes_on(), lambda: f'the guest does not go on: {guest.error}'):
+        guest.audit(promises)
+    for host in hosts:
+        start(host)
+
+
+def standby_is_promoted(disk):
+    guest, how = busy(disk, 'ash', draw.choice(('birch', 'birch --sync'))), draw.choice(CHANGES)
+    block, older = settle_one_block(disk, guest, 'birch')
+    time.sleep(3)
+    change(image_of(disk, 'birch'), how, block, older)
+    promoted = command(f'standby promote {disk}').code == 0
+    judge(53, promoted or how != 'none', 'a sound standby was not promoted')
+    if promoted:
+        audit_without(['ash'], guest, (16, 54))
+    end(disk, guest)
+
+
+def evacuation_is_returned(disk):
+    with frail_host(disk) as (host, device, _):
+        guest, how = busy(disk, host), draw.choice(CHANGES)
+        guest.may_lose, guest.reopen = True, lambda: follow(disk, 2)
+        (block, older), image = settle_one_block(disk, guest, host), image_of(disk, host)
+        evacuation = tw(f'evacuate --host {host} --wait')['id']
+        tw(f'host wait {host} --safe')
+        device.cut_power(agents[host]['p'], 50)
+        device.mount()
+        change(image, how, block, older)
+        start(host)
+        elsewhere = show(disk)['owner']
+        if draw.random() < 0.3:
+            stop(elsewhere)
+            start(elsewhere)
+        returning = threading.Thread(target=command, args=[f'evacuation return {evacuation} --wait'])
+        returning.start()
+        if draw.random() < 0.4:
+            time.sleep(draw.uniform(0.05, 0.4))
+            device.cut_power(agents[host]['p'], 50)
+            device.mount()
+            start(host)
+        returning.join()
+        if judge(32, show(disk)['owner'] == host, f'the disk has not come back after the change {how}'):
+            audit_without([elsewhere], guest, (1, 16))
+        end(disk, guest)
+
+
+def ready_move_has_every_write(disk):
+    guest = busy(disk, 'ash')
+    move = tw(f'move start {disk} --to birch --hold')['id']
+
+    def is_ready():
+        return tw(f'move show {move}')['state'] == 'ready'
+
+    assert eventually(is_ready)
+    for _ in range(20):
+        with guest.idle():
+            was_ready, began = is_ready(), now()
+            image = Path(image_of(disk, 'birch'))
+            guest.ledger.write(guest.link, sectors := range(first := draw.randrange(FIRST, SECTORS - 8), first + 8))
+            is_there, is_prompt = not guest.ledger.wrong(image.read_bytes()[first * SECTOR:sectors.stop * SECTOR], first), now() - began < 0.4
+            judge_if(was_ready and is_prompt and is_ready(), 20, is_there, 'a ready move lacks an acknowledged write')
+    agents['birch']['p'].send_signal(19)
+    judge(27, guest.goes_on(5), 'a guest hangs on a ready move whose destination is stopped')
+    agents['birch']['p'].send_signal(18)
+    judge(181, eventually(is_ready), 'the move does not get ready again')
+    end(disk, guest)
+
+
+play([standby_is_promoted, evacuation_is_returned, ready_move_has_every_write], keep_logs_and_clean)
