@@ -319,6 +319,9 @@ pub struct Report {
     pub changed_since: Option<u64>,
     /// The state of the copies on this host.
     pub copies: Vec<CopyReport>,
+    /// The copies that are left out of `copies`, because only their figures have changed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub figures: Vec<crate::reporting::Figures>,
     /// The moves that leave this host, and those that were completed in the last few seconds.
     pub moves: Vec<MoveReport>,
     /// The standbys of the disks that this host owns.
@@ -485,7 +488,7 @@ pub struct Receipt {
     /// The registry's generation. The leader may take the host's next report as a complete account
     /// of the epochs that its copies won in earlier generations.
     pub generation: u64,
-    /// The fleet is so large that a host whose standbys are idle is to report only once a second.
+    /// The fleet is so large that a host whose standbys keep up is to report only once a second.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_fewer_reports: bool,
     /// The host's drives and paths that have been found slow. The host repeats these for a later leader.

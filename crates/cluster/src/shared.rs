@@ -79,6 +79,14 @@ impl<K: Clone + Eq + Hash, V: Clone> Table<K, V> {
         self.0.get_mut(key).map(Arc::make_mut)
     }
 
+    /// The value under `key`, which is first given the default if it has none.
+    pub fn entry(&mut self, key: &K) -> &mut V
+    where
+        V: Default,
+    {
+        Arc::make_mut(self.0.entry(key.clone()).or_default())
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> + Clone {
         self.0.iter().map(|(key, value)| (key, &**value))
     }

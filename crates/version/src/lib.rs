@@ -109,6 +109,9 @@ impl Version {
     /// The first version in which a revocation by name bars that name.
     pub const BARRED_NAMES: Self = Self(12);
 
+    /// The first version in which a report may have only the figures of a copy.
+    pub const FIGURES: Self = Self(12);
+
     /// The first version in which hosts that fall silent together share an alert.
     pub const SILENT_GROUPS: Self = Self(12);
 

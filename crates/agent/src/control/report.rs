@@ -1,7 +1,7 @@
 //! Sends the controller periodic reports, which are also the host's heartbeat.
 //!
-//! A report describes every copy, move and standby on the host. To spare the leader, most reports
-//! leave out the copies that have not changed; `journal/scale.md` has the measurements.
+//! A report describes every copy, move and standby on the host. [`tidewater_api::reporting`] says how often one is due,
+//! and what it leaves out.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -9,9 +9,10 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    AgentId, Arrival, CopyReport, CopyState, Deletion, MonotonicTimestamp, Phase, Registration,
-    Report, StandbyReport, Standing,
+    AgentId, Arrival, CopyReport, CopyState, Deletion, MonotonicTimestamp, Registration, Report,
+    Standing,
 };
+use tidewater_api::reporting::{Abridger, BUSY_INTERVAL, INTERVAL, interval};
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, ReplicaNotes};
 use tidewater_version::Version;
@@ -29,19 +30,10 @@ use crate::host::copy_store::StoreError;
 use crate::host::disk::Disk;
 use crate::meter::Meter;
 
-/// The time between the reports of a host with no moves and no standbys to report on.
-const INTERVAL: Duration = Duration::from_secs(1);
-/// The interval while all standbys are idle. A standby's lag includes the age of the last report.
-const QUIET_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval while a move or a standby is making progress.
-const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval while a failover to this host is held. The leader releases a VM's promotions only while
 /// all of their hosts have reported within 0.2 s. It also holds for a moment after a protected VM was handed
 /// to its standbys, since this host may not reboot until it has reported their new common point.
 const FAILOVER_INTERVAL: Duration = Duration::from_millis(50);
-/// One report in this many lists every copy, because the leader ignores a copy that is reported
-/// before it has the disk's record. The number is a judgement.
-const REPORTS_PER_FULL_REPORT: u64 = 32;
 /// The shortest time between two reports, however many events ask for one. It is a judgement.
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
 
@@ -53,9 +45,6 @@ pub(crate) struct Reporter {
     number: u64,
     /// The leader's timestamp on the last receipt, and when that receipt arrived.
     receipt: Option<(MonotonicTimestamp, Instant)>,
-    /// The copies as they were in the last report. It is `None` if the next report must list
-    /// them all.
-    last_sent: Option<HashMap<CopyId, CopyReport>>,
     meters: HashMap<CopyId, Meters>,
     forwarded: Meter,
     lag_bounds: LagBounds,
@@ -81,6 +70,7 @@ pub(crate) async fn keep_reporting(
     );
     let mut positions = Positions::default();
     let mut activity = ActivityMeter::default();
+    let mut abridger = Abridger::default();
     let mut is_failing = false;
     let (mut lacked, mut hurry_until) = (0, Instant::now());
     let mut wants_fewer_reports = false;
@@ -98,24 +88,19 @@ pub(crate) async fn keep_reporting(
             true => FAILOVER_INTERVAL,
             false => interval(&report, wants_fewer_reports),
         };
-        reporter
-            .last_sent
-            .take_if(|_| addresses.borrow().has_changed());
-        let copies = reporter.omit_unchanged(&mut report);
-        (report.arrivals, report.deletions) = match report.changed_since {
-            None => (arrivals.borrow().clone(), deletions.borrow().clone()),
-            Some(_) => (
-                Vec::from_iter(arrivals.borrow().first().cloned()),
-                Vec::new(),
-            ),
-        };
-        if report.changed_since.is_none() {
-            report.addresses.clone_from(&addresses.borrow_and_update());
-            report.handoffs.clone_from(&context.handoffs.lock());
+        if addresses.borrow().has_changed() || reporter.receipt.is_none() {
+            abridger.forget();
         }
+        report.addresses.clone_from(&addresses.borrow_and_update());
+        report.arrivals.clone_from(&arrivals.borrow());
+        report.deletions.clone_from(&deletions.borrow());
+        report.handoffs.clone_from(&context.handoffs.lock());
         report.standing = *standing.borrow();
         report.is_shutting_down = is_shutting_down();
         report.runs_vms = *runs_vms.borrow();
+        // A leader that has missed a report asks for a full one. Until then, reports stay small, so that a fleet
+        // without a leader does not flood the other controllers.
+        abridger.abridge(&mut report);
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
@@ -154,9 +139,9 @@ pub(crate) async fn keep_reporting(
                 reporter.lag_bounds.remember(receipt.lag_bounds, sent_at);
                 // A roll call counts only the reports that were made after this receipt.
                 if receipt.wants_every_copy || generation != receipt.generation {
+                    abridger.forget();
                     continue;
                 }
-                reporter.last_sent = Some(copies);
                 *context.reported_at.lock() = Some(Instant::now());
             }
             Err(
@@ -177,9 +162,6 @@ pub(crate) async fn keep_reporting(
                 if !std::mem::replace(&mut is_failing, true) {
                     tracing::warn!(%error, "cannot report to a controller. Guests and mirrors carry on, except that a guest which starts or has just migrated waits for one");
                 }
-                // A leader that has missed this report asks for a full one. Until then, reports stay
-                // small, so that a fleet without a leader does not flood the other controllers.
-                reporter.last_sent = reporter.receipt.map(|_| copies);
             }
         }
         // Retrying at once, or in unison with other hosts, would keep an overloaded leader
@@ -231,33 +213,6 @@ fn has_held_failover(host: &Host) -> bool {
     records.any(|record| record.holds_failover_to(host.context.name()))
 }
 
-fn interval(report: &Report, wants_fewer_reports: bool) -> Duration {
-    let is_written = |disk| {
-        report
-            .copies
-            .iter()
-            .any(|copy| copy.disk == disk && copy.writes_per_second > 0)
-    };
-    let is_quiet = |standby: &StandbyReport| standby.caught_up && !is_written(standby.disk);
-    let is_moving = report
-        .moves
-        .iter()
-        .any(|moving| moving.phase != Phase::HandedOver);
-    // Receipts tell a host that the copies which it receives are making one of its standbys late.
-    let has_replica = |has_point| {
-        let mut replicas = (report.copies.iter()).filter(|it| it.state == CopyState::Replica);
-        replicas.any(|it| it.point_taken_at.is_some() == has_point)
-    };
-    let may_starve_standby = has_replica(true) && has_replica(false) && !wants_fewer_reports;
-    if is_moving || may_starve_standby || !report.standbys.iter().all(is_quiet) {
-        BUSY_INTERVAL
-    } else if report.standbys.is_empty() || wants_fewer_reports {
-        INTERVAL
-    } else {
-        QUIET_INTERVAL
-    }
-}
-
 impl Reporter {
     pub(crate) fn new(host: Arc<Host>, registration: Registration) -> Self {
         Self {
@@ -266,36 +221,10 @@ impl Reporter {
             agent: None,
             number: 0,
             receipt: None,
-            last_sent: None,
             meters: HashMap::new(),
             forwarded: Meter::default(),
             lag_bounds: LagBounds::default(),
         }
-    }
-
-    /// Removes from `report` the copies that have not changed since the last one, and returns all
-    /// the copies. Nothing is removed if a copy has come or gone, or if a full report is due.
-    fn omit_unchanged(&mut self, report: &mut Report) -> HashMap<CopyId, CopyReport> {
-        let copies: HashMap<_, _> = report
-            .copies
-            .iter()
-            .map(|copy| (copy.copy, copy.clone()))
-            .collect();
-        if let Some(last_sent) = self.last_sent.take()
-            && last_sent.len() == copies.len()
-            && last_sent.keys().all(|id| copies.contains_key(id))
-            && !report
-                .number
-                .wrapping_add(self.host.context.incarnation)
-                .is_multiple_of(REPORTS_PER_FULL_REPORT)
-        {
-            report
-                .copies
-                .retain(|copy| last_sent.get(&copy.copy) != Some(copy));
-            report.changed_since = Some(report.number - 1);
-            report.health.abridge();
-        }
-        copies
     }
 
     /// Builds a full report of the host as it is now. Its rates are measured against earlier calls.
@@ -384,6 +313,7 @@ impl Reporter {
             deletions: Vec::new(),
             handoffs: Vec::new(),
             copies: Vec::new(),
+            figures: Vec::new(),
             moves: Vec::new(),
             standbys: Vec::new(),
             lag_bounds: self.lag_bounds.at(now),

@@ -152,6 +152,11 @@ impl HostStatus {
             (base.as_mut()).map_or(report.addresses, |base| std::mem::take(&mut base.addresses));
         let mut copies = base.map(|base| base.copies).unwrap_or_default();
         copies.extend(report.copies.into_iter().map(|copy| (copy.copy, copy)));
+        for figures in &report.figures {
+            if let Some(copy) = copies.get_mut(&figures.0) {
+                figures.apply_to(copy);
+            }
+        }
         let since = |disk| awaited.as_ref()?.get(disk).copied();
         let awaiting_since = (copies.values().filter(|copy| copy.awaits_handover))
             .map(|copy| (copy.disk, since(&copy.disk).unwrap_or(received)))

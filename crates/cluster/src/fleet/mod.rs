@@ -36,9 +36,11 @@ use tidewater_api::agent::{
     StandbyReport, Verified,
 };
 use tidewater_api::libvirt::{Task, TaskId};
+use tidewater_api::reporting::Figures;
 use tidewater_api::{Alert, AlertKind, MoveState, suspension};
 use tidewater_ownership::{
-    CopyId, DiskId, DiskName, DiskRecord, HostName, Move, MoveId, MoveStats, Position, Role,
+    CopyId, CopyLocation, DiskId, DiskName, DiskRecord, HostName, Move, MoveId, MoveStats,
+    Position, Role,
 };
 
 pub use self::activities::shown_period;
@@ -152,8 +154,8 @@ pub struct Fleet {
     pub seeding_paces: HashMap<CopyId, Pace>,
     /// The standbys that have no recovery point yet, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
-    /// The highest durable position at which this controller knows each copy to have been.
-    pub high_water_marks: HashMap<CopyId, Position>,
+    /// The highest durable position at which this controller knows each copy to have been, by its host.
+    high_water_marks: Table<HostName, BTreeMap<CopyId, Position>>,
     /// The disks that may have a standby whose first high-water mark has yet to be stored.
     pub unmarked: OrdSet<DiskId>,
     /// The one-off tasks in each host's orders, by their id.
@@ -323,7 +325,7 @@ impl Fleet {
             seeded_for: HashMap::new(),
             report_asked_at: HashMap::new(),
             seeding_paces: HashMap::new(),
-            high_water_marks: HashMap::new(),
+            high_water_marks: Table::default(),
             host_tasks: HashMap::new(),
             cloud: Shared::default(),
             libvirt: Table::default(),
@@ -364,8 +366,8 @@ impl Fleet {
         for (location, _) in copies {
             let stored = old.stored_high_water_marks.get(&location.host);
             let stored = stored.and_then(|marks| marks.0.get(&location.copy));
-            if let Some(&mark) = stored.max(self.high_water_marks.get(&location.copy)) {
-                fleet.high_water_marks.insert(location.copy, mark);
+            if let Some(mark) = stored.copied().max(self.high_water_mark(location)) {
+                fleet.raise_high_water_mark(&location.host, location.copy, mark);
             }
         }
         for (id, progress) in fleet.progress.iter_mut() {
@@ -549,7 +551,9 @@ impl Fleet {
         self.index_forwarders(&report.forwarders);
         self.apply_copy_reports(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
+        let figures = report.figures.clone();
         let status = HostStatus::new(report, now, measured, self.hosts.remove(host));
+        self.apply_figures(catalog, host, &status, &figures);
         self.apply_standby_reports(catalog, host, &status);
         self.apply_lag_bounds(catalog, host, &status, lag_bounds);
         self.apply_move_reports(catalog, host, &status);
@@ -585,7 +589,6 @@ impl Fleet {
         }
     }
 
-    /// Raises the high-water marks of the host's live copies, and notes which standbys are seeded.
     /// Takes an owner's word for the guests of other hosts, which may have fallen silent before they could report them.
     fn index_forwarders(&mut self, forwarders: &BTreeMap<DiskName, Vec<HostName>>) {
         for (disk, hosts) in forwarders {
@@ -598,7 +601,13 @@ impl Fleet {
         }
     }
 
-    fn apply_copy_reports(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
+    /// Raises the high-water marks of the host's live copies, and notes which standbys are seeded.
+    fn apply_copy_reports<'a>(
+        &mut self,
+        catalog: &Catalog,
+        host: &HostName,
+        copies: impl IntoIterator<Item = &'a CopyReport>,
+    ) {
         for report in copies {
             let Some(record) = catalog.disks.get(&report.disk) else {
                 continue;
@@ -615,7 +624,7 @@ impl Fleet {
                         if self.seeding.remove(&report.copy).is_some() {
                             lag.seeded_at = Some(now);
                         }
-                        self.raise_high_water_mark(report.copy, report.durable);
+                        self.raise_high_water_mark(host, report.copy, report.durable);
                     } else {
                         self.seeding.insert(report.copy, report.disk);
                         if let Some(lag) = self.lags.get_mut(&report.copy) {
@@ -623,9 +632,9 @@ impl Fleet {
                         }
                     }
                 }
-                Some(Role::Owner) => self.raise_high_water_mark(report.copy, report.durable),
+                Some(Role::Owner) => self.raise_high_water_mark(host, report.copy, report.durable),
                 Some(Role::Incoming) => {
-                    self.raise_high_water_mark(report.copy, report.durable);
+                    self.raise_high_water_mark(host, report.copy, report.durable);
                     self.apply_destination_count(record, report.bytes_received);
                 }
                 Some(Role::Retired | Role::Discarded) | None => {}
@@ -676,7 +685,10 @@ impl Fleet {
             if !is_from_owner || report.seeded != Some(true) {
                 continue;
             }
-            self.raise_high_water_mark(report.copy, report.durable);
+            let mut standbys = catalog.disks[&report.disk].standby_locations();
+            if let Some(at) = standbys.find(|it| it.copy == report.copy) {
+                self.raise_high_water_mark(&at.host, at.copy, report.durable);
+            }
             let lag = self.lags.entry(report.copy).or_default();
             let position = ReportedPosition {
                 open_id: report.open_id,
@@ -805,10 +817,35 @@ impl Fleet {
         }
     }
 
-    fn raise_high_water_mark(&mut self, copy: CopyId, position: Position) {
-        if self.high_water_marks.get(&copy) < Some(&position) {
-            self.high_water_marks.insert(copy, position);
+    /// The highest durable position at which this controller knows the copy to have been.
+    pub fn high_water_mark(&self, location: &CopyLocation) -> Option<Position> {
+        let marks = self.high_water_marks.get(&location.host)?;
+        marks.get(&location.copy).copied()
+    }
+
+    fn raise_high_water_mark(&mut self, host: &HostName, copy: CopyId, position: Position) {
+        let mark = (self.high_water_marks.entry(host).entry(copy)).or_default();
+        *mark = position.max(*mark);
+    }
+
+    /// Applies the `figures` that `status` has taken in. Most are of owners that the leader has seen before, and
+    /// only raise their marks.
+    fn apply_figures(
+        &mut self,
+        catalog: &Catalog,
+        host: &HostName,
+        status: &HostStatus,
+        figures: &[Figures],
+    ) {
+        let (marks, mut others) = (self.high_water_marks.entry(host), Vec::new());
+        for copy in figures.iter().filter_map(|it| status.copies.get(&it.0)) {
+            match marks.get_mut(&copy.copy) {
+                Some(mark) if copy.state == CopyState::Serving => *mark = copy.durable.max(*mark),
+                _ => others.push(copy),
+            }
         }
+        (self.roll_calls).add(catalog, host, others.iter().copied());
+        self.apply_copy_reports(catalog, host, others);
     }
 
     /// Starts and ends the soft state of the copies and the move in a disk record that has changed.
@@ -875,7 +912,8 @@ impl Fleet {
                 self.seeding_paces.remove(&location.copy);
             }
             if role.is_none() {
-                self.high_water_marks.remove(&location.copy);
+                let marks = self.high_water_marks.get_mut(&location.host);
+                marks.and_then(|marks| marks.remove(&location.copy));
             }
         }
     }

@@ -55,15 +55,19 @@ impl RollCalls {
     }
 
     /// Takes in the copies that one report of `host` lists.
-    pub fn add(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
+    pub fn add<'a>(
+        &mut self,
+        catalog: &Catalog,
+        host: &HostName,
+        copies: impl IntoIterator<Item = &'a CopyReport>,
+    ) {
         for copy in copies {
             let location = CopyLocation {
                 host: host.clone(),
                 copy: copy.copy,
             };
-            let known = self.copies.entry(copy.disk).or_default();
-            if !known.contains(&location) {
-                known.push(location);
+            if !self.copies_of(copy.disk).any(|known| *known == location) {
+                self.copies.entry(copy.disk).or_default().push(location);
             }
             let is_accounted_for = catalog.disks.get(&copy.disk).is_some_and(|record| {
                 record.role(copy.copy).is_some()

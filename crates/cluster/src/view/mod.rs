@@ -421,7 +421,7 @@ impl Cluster<'_> {
     /// copy that comes back below it has been rolled back.
     pub fn high_water_mark(&self, location: &CopyLocation) -> Option<Position> {
         self.stored_high_water_mark(location)
-            .max(self.fleet.high_water_marks.get(&location.copy).copied())
+            .max(self.fleet.high_water_mark(location))
     }
 
     /// The part of [`Cluster::high_water_mark`] that is in the registry, and so outlasts this

@@ -15,9 +15,9 @@ use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
 use crate::live_state::lengthy;
 
-/// In a larger fleet, hosts with idle standbys report once a second and not twice. That halves the
-/// controllers' load, and adds up to half a second to an idle disk's lag (`journal/scale.md`).
-const HOSTS_REPORTING_OFTEN_MAX: usize = 4000;
+/// In a larger fleet, hosts whose standbys keep up report once a second, and not two or four times. That adds up to
+/// three quarters of a second to the lag that is shown (`journal/small-reports.md`).
+const HOSTS_REPORTING_OFTEN_MAX: usize = 500;
 
 /// Runs for as long as the controller does.
 pub(super) async fn run(controller: &Controller) {

@@ -485,6 +485,7 @@ impl State {
             is_shutting_down: false,
             runs_vms: false,
             shared_drives: Vec::new(),
+            figures: Vec::new(),
             changed_since: None,
             arrivals: self.arrivals.clone(),
             deletions: self.deletions.clone(),

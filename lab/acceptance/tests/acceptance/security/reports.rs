@@ -28,6 +28,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         is_shutting_down: false,
         runs_vms: false,
         shared_drives: Vec::new(),
+        figures: Vec::new(),
         changed_since: None,
         registration: Registration {
             rack: "south".into(),

@@ -1,0 +1,138 @@
+//! How often an agent reports, and how it keeps its reports small.
+//!
+//! Invariant: nothing is lost. A leader that has applied a run of reports has each copy just as the last one measured it.
+//!
+//! Suppose that a host has 20 disks whose guests write. Its first report lists each copy whole, in 15 KB. A second later
+//! only their positions, sizes and rates have changed, so the next has 20 rows of [`Figures`], in 1 KB. When one copy
+//! fails, it is listed whole again. A leader that has missed a report asks for every copy. `journal/small-reports.md` has
+//! the measurements.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::{CopyId, Sequence};
+use tidewater_version::Version;
+
+use crate::agent::{CopyReport, CopyState, Phase, Report, StandbyReport};
+
+/// The time between the reports of a host with no moves and no standbys to report on.
+pub const INTERVAL: Duration = Duration::from_secs(1);
+/// The interval while all standbys are idle. A standby's lag includes the age of the last report.
+const QUIET_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval while a move or a standby is making progress.
+pub const BUSY_INTERVAL: Duration = Duration::from_millis(250);
+/// In a large fleet, an owner hurries only once its standby lags by this much. The leader then has four seconds of
+/// frequent reports before the lag's alert is due.
+const CALM_LAG_SECONDS: f64 = 1.0;
+/// What a standby's own host knows of that lag is older by two intervals, and by the time between the two hosts' reports.
+const CALM_LAG_BOUND_SECONDS: f64 = 3.0;
+/// One report in this many lists every copy, because the leader ignores a copy that is reported
+/// before it has the disk's record. The number is a judgement.
+const REPORTS_PER_FULL_REPORT: u64 = 32;
+
+/// What every write changes of a copy. Its parts are the [`CopyReport`]'s `copy`, the sequences of `durable` and
+/// `furthest`, `allocated_bytes`, the rates of bytes, writes and flushes, and the times of the point and the common point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Figures(pub CopyId, [Sequence; 2], u64, [u64; 3], [u64; 2]);
+
+impl Figures {
+    fn of(copy: &CopyReport) -> Self {
+        Self(
+            copy.copy,
+            [copy.durable.sequence, copy.furthest.sequence],
+            copy.allocated_bytes,
+            [
+                copy.write_bytes_per_second,
+                copy.writes_per_second,
+                copy.flushes_per_second,
+            ],
+            [copy.point_taken_at, copy.common_point_taken_at].map(Option::unwrap_or_default),
+        )
+    }
+
+    /// Brings an earlier report of the same copy up to date.
+    pub fn apply_to(self, copy: &mut CopyReport) {
+        let Self(_, sequences, allocated_bytes, rates, [point, common_point]) = self;
+        [copy.durable.sequence, copy.furthest.sequence] = sequences;
+        copy.allocated_bytes = allocated_bytes;
+        [
+            copy.write_bytes_per_second,
+            copy.writes_per_second,
+            copy.flushes_per_second,
+        ] = rates;
+        copy.point_taken_at = copy.point_taken_at.and(Some(point));
+        copy.common_point_taken_at = copy.common_point_taken_at.and(Some(common_point));
+    }
+}
+
+/// Remembers what the leader has been told of a host's copies.
+#[derive(Debug, Default)]
+pub struct Abridger(Option<HashMap<CopyId, CopyReport>>);
+
+impl Abridger {
+    /// Makes the next report a full one.
+    pub fn forget(&mut self) {
+        self.0 = None;
+    }
+
+    /// Leaves out of a full `report` what the last one has said, unless a copy has come or gone, or a full report is due.
+    pub fn abridge(&mut self, report: &mut Report) {
+        let turn = report.number.wrapping_add(report.incarnation);
+        let known = self.0.as_mut().filter(|known| {
+            known.len() == report.copies.len()
+                && report.copies.iter().all(|it| known.contains_key(&it.copy))
+                && !turn.is_multiple_of(REPORTS_PER_FULL_REPORT)
+        });
+        let Some(known) = known else {
+            self.0 = Some((report.copies.iter().map(|it| (it.copy, it.clone()))).collect());
+            return;
+        };
+        let takes_figures =
+            (report.standing).is_some_and(|it| it.cluster_version >= Version::FIGURES);
+        report.copies.retain(|copy| {
+            let Some(before) = known.get_mut(&copy.copy).filter(|it| *it != copy) else {
+                return false;
+            };
+            Figures::of(copy).apply_to(before);
+            let has_only_figures = takes_figures && before == copy;
+            match has_only_figures {
+                true => report.figures.push(Figures::of(copy)),
+                false => before.clone_from(copy),
+            }
+            !has_only_figures
+        });
+        report.changed_since = Some(report.number - 1);
+        report.health.abridge();
+        report.arrivals.truncate(1);
+        report.addresses.clear();
+        report.deletions.clear();
+        report.handoffs.clear();
+    }
+}
+
+/// How long after a full `report` the next one is due. `is_fleet_large` is the last receipt's `wants_fewer_reports`.
+pub fn interval(report: &Report, is_fleet_large: bool) -> Duration {
+    let is_written =
+        |disk| (report.copies.iter()).any(|copy| copy.disk == disk && copy.writes_per_second > 0);
+    let is_calm = |standby: &StandbyReport| {
+        let keeps_up = standby.lag_seconds.is_some_and(|it| it < CALM_LAG_SECONDS);
+        standby.caught_up && ((is_fleet_large && keeps_up) || !is_written(standby.disk))
+    };
+    let is_moving = report.moves.iter().any(|it| it.phase != Phase::HandedOver);
+    // Receipts tell a host that the copies which it receives are making one of its standbys late.
+    let has_replica = |has_point| {
+        let mut replicas = (report.copies.iter()).filter(|it| it.state == CopyState::Replica);
+        replicas.any(|it| it.point_taken_at.is_some() == has_point)
+    };
+    let may_be_late = !is_fleet_large
+        || (report.lag_bounds.values()).any(|it| it.seconds > CALM_LAG_BOUND_SECONDS);
+    let may_starve_standby = may_be_late && has_replica(true) && has_replica(false);
+    if is_moving || may_starve_standby || !report.standbys.iter().all(is_calm) {
+        BUSY_INTERVAL
+    } else if report.standbys.is_empty() || is_fleet_large {
+        INTERVAL
+    } else {
+        QUIET_INTERVAL
+    }
+}
