@@ -9,18 +9,26 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_cluster::State;
 use tidewater_cluster::turns::ITEMS_PER_TURN;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
+/// How long a writer with many changes goes on at a time. If it gave way after each, a report would wait for a whole
+/// transaction of the registry, and a busy leader would apply only as many of the one as of the other.
+const TURN: Duration = Duration::from_micros(300);
+
 /// See the module's documentation.
 #[derive(Debug)]
 pub(crate) struct LiveState(Mutex<Arc<State>>);
 
 /// The right to change the state. Whoever is woken meanwhile gets a view that has the change.
-pub(crate) struct Writer<'a>(MutexGuard<'a, Arc<State>>);
+pub(crate) struct Writer<'a> {
+    state: MutexGuard<'a, Arc<State>>,
+    since: Instant,
+}
 
 impl LiveState {
     pub(crate) fn new(state: State) -> Self {
@@ -32,14 +40,20 @@ impl LiveState {
     }
 
     pub(crate) fn write(&self) -> Writer<'_> {
-        Writer(self.0.lock())
+        Writer {
+            state: self.0.lock(),
+            since: Instant::now(),
+        }
     }
 }
 
 impl Writer<'_> {
-    /// Lets in whoever is waiting. A writer with many changes to make calls this between them.
+    /// Lets in whoever is waiting, once this writer has had its [`TURN`]. A writer with many changes to make calls this between them.
     pub(crate) fn take_turns(&mut self) {
-        MutexGuard::bump(&mut self.0);
+        if self.since.elapsed() >= TURN {
+            MutexGuard::bump(&mut self.state);
+            self.since = Instant::now();
+        }
     }
 }
 
@@ -47,13 +61,13 @@ impl Deref for Writer<'_> {
     type Target = State;
 
     fn deref(&self) -> &State {
-        &self.0
+        &self.state
     }
 }
 
 impl DerefMut for Writer<'_> {
     fn deref_mut(&mut self) -> &mut State {
-        Arc::make_mut(&mut self.0)
+        Arc::make_mut(&mut self.state)
     }
 }
 

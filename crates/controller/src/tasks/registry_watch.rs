@@ -133,15 +133,16 @@ async fn load(controller: &Controller) -> Result<Watch, Interruption> {
 
 /// Applies each transaction as one change, so that no reader sees part of one.
 fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> {
-    let mut state = controller.state.write();
+    // Only this task changes the catalog. So it decodes into a copy, and holds nobody up meanwhile.
+    let mut catalog = controller.state.view().catalog.clone();
     for transaction in changes.chunk_by(|change, next| change.revision == next.revision) {
-        state.take_turns();
-        let applied = transaction.iter().filter_map(|change| {
-            state
-                .catalog
-                .apply(&change.key, change.value.as_deref(), change.revision)
-        });
+        let applied = (transaction.iter())
+            .filter_map(|it| catalog.apply(&it.key, it.value.as_deref(), it.revision));
         let applied: Vec<_> = applied.collect();
+        // This outlasts the writer, so that nobody waits while it is freed.
+        let mut former = catalog.clone();
+        let mut state = controller.state.write();
+        std::mem::swap(&mut state.catalog, &mut former);
         if let Some(why) = state.catalog.incompatible.take() {
             // The catalog lacks a part of this transaction, so nothing may be decided from it. Every
             // update expects the generation's version, and with this one it fails.
@@ -181,7 +182,7 @@ fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> 
     }
     controller
         .cached_revision
-        .send_replace(Some(state.catalog.revision));
+        .send_replace(Some(catalog.revision));
     Ok(())
 }
 

@@ -3,20 +3,23 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_cluster::ApiResult;
-use tidewater_policy::disks::settling::{due, due_by_owner, record_unknown_disks, settle_disks};
+use tidewater_cluster::store::RegistryUpdate;
+use tidewater_cluster::{ApiResult, State};
+use tidewater_ownership::DiskId;
+use tidewater_policy::disks::settling::{
+    due, due_by_owner, record_unknown_disks, settle_disks, unknown_disks, urgent,
+};
 use tidewater_policy::roll_call::{self, Absentees};
-use tidewater_registry::Transaction;
 use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
+use crate::live_state::lengthy;
 
 /// The shortest pause between two rounds. It is a judgement: a guest may be waiting for the next
 /// one.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
-/// How many disks are settled in one change of the state, and in one transaction. A disk takes up to
-/// three of the transaction's writes, and the head key takes one.
-const DISKS_AT_ONCE: usize = (Transaction::OPERATIONS_MAX - 1) / 3;
+/// How many disks are settled before the moving ones are looked at again. That takes about a tenth of a second.
+const DISKS_AT_ONCE: usize = 2048;
 
 /// Runs for as long as this controller leads.
 pub(crate) async fn run(controller: &Controller) {
@@ -25,8 +28,7 @@ pub(crate) async fn run(controller: &Controller) {
         if let Err(error) = run_round(controller).await {
             tracing::warn!(%error, "cannot hold the roll calls");
         }
-        // A round over a whole fleet is long, and must leave time for the hosts' reports.
-        sleep(started.elapsed().clamp(ROUND_INTERVAL, 10 * ROUND_INTERVAL)).await;
+        sleep(started.elapsed().clamp(ROUND_INTERVAL, 2 * ROUND_INTERVAL)).await;
     }
 }
 
@@ -54,21 +56,59 @@ async fn run_round(controller: &Controller) -> ApiResult<()> {
     // that has come back is then never served under a name that a newer disk has taken.
     let absentees = controller.read(Absentees::of);
     let mut undecided = BTreeSet::new();
-    let unknown = record_unknown_disks(&mut controller.state.write(), &mut undecided);
-    controller.commit_all(unknown, "controller").await?;
-
-    let mut due = controller.read(due_by_owner);
-    due.retain(|disk| !undecided.contains(disk));
-    let mut updates = Vec::new();
-    for disks in due.chunks(DISKS_AT_ONCE) {
-        {
-            let state = &mut controller.state.write();
-            if state.catalog.mark().generation != mark.generation {
-                return Ok(());
-            }
-            updates.extend(settle_disks(state, &absentees, disks));
-        }
-        tokio::task::yield_now().await;
+    if !controller.scan(unknown_disks).is_empty() {
+        let unknown = record_unknown_disks(&mut controller.state.write(), &mut undecided);
+        controller.commit_all(unknown, "controller").await?;
     }
-    controller.commit_all(updates, "controller").await
+    let due = controller.scan(due_by_owner);
+    for others in due.chunks(DISKS_AT_ONCE) {
+        let first = match due.len() > DISKS_AT_ONCE {
+            true => controller.scan(urgent),
+            false => Vec::new(),
+        };
+        for disks in [&first, others] {
+            let disks = Vec::from_iter(disks.iter().filter(|it| !undecided.contains(it)).copied());
+            let count = disks.len();
+            let settled = lengthy(count, || {
+                settle(controller, mark.generation, &absentees, disks)
+            });
+            let Some(updates) = settled else {
+                return Ok(());
+            };
+            controller.commit_all(updates, "controller").await?;
+        }
+    }
+    Ok(())
+}
+
+/// Holds the roll calls of `disks`, unless the term or the `generation` has ended.
+///
+/// Only this task changes the open roll calls, so it works on a copy of the state, and holds nobody up. But a report may
+/// make a disk unaccounted for again at any moment, so each disk that is so now is settled in the live state.
+fn settle(
+    controller: &Controller,
+    generation: u64,
+    absentees: &Absentees,
+    disks: Vec<DiskId>,
+) -> Option<Vec<RegistryUpdate>> {
+    let mut own = State::clone(&controller.state.view());
+    let clock = own.fleet.stamp().clock;
+    let is_current =
+        |it: &State| it.catalog.mark().generation == generation && it.fleet.stamp().clock == clock;
+    is_current(&own).then_some(())?;
+    let (unaccounted, others): (Vec<_>, Vec<_>) =
+        (disks.into_iter()).partition(|it| own.fleet.roll_calls.unaccounted.contains(it));
+    let mut updates = settle_disks(&mut own, absentees, &others);
+    let mut state = controller.state.write();
+    is_current(&state).then_some(())?;
+    std::mem::swap(
+        &mut state.fleet.roll_calls.open,
+        &mut own.fleet.roll_calls.open,
+    );
+    for disk in unaccounted {
+        state.take_turns();
+        is_current(&state).then_some(())?;
+        updates.extend(settle_disks(&mut state, absentees, &[disk]));
+    }
+    Some(updates)
 }

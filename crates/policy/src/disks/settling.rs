@@ -13,24 +13,44 @@ use crate::roll_call::{self, Absentees, UnprovenRecords};
 /// Returns the disks that may need a roll call. One may be listed more than once.
 pub fn due<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a DiskId> {
     let Cluster { catalog, fleet, .. } = cluster;
-    let hosts = (fleet.attention.troubled.iter()).filter_map(|host| fleet.hosts.get(host));
-    let troubled = hosts.flat_map(|host| {
-        let copies = host.troubled.iter();
-        copies.filter_map(|copy| Some(&host.copies.get(copy)?.disk))
-    });
-    troubled
+    troubled(cluster)
         .chain(&fleet.roll_calls.unaccounted)
         .chain(catalog.unsettled())
         .chain(&catalog.index.ownerless)
         .chain(fleet.roll_calls.open.keys())
 }
 
+fn troubled<'a>(Cluster { fleet, .. }: &'a Cluster) -> impl Iterator<Item = &'a DiskId> {
+    let hosts = (fleet.attention.troubled.iter()).filter_map(|host| fleet.hosts.get(host));
+    hosts.flat_map(|host| {
+        let copies = host.troubled.iter();
+        copies.filter_map(|copy| Some(&host.copies.get(copy)?.disk))
+    })
+}
+
 /// Returns the recorded disks that are due, with those of each owner's host together. A host then
 /// gets its new orders once or twice, and not once for every disk.
 pub fn due_by_owner(cluster: &Cluster) -> Vec<DiskId> {
     let records = cluster.catalog.records(due(cluster));
-    let sorted = BTreeSet::from_iter(records.map(|record| (&record.owner.host, record.id)));
+    let mut sorted = Vec::from_iter(records.map(|record| (&record.owner.host, record.id)));
+    sorted.sort_unstable();
+    sorted.dedup();
     sorted.into_iter().map(|(_, disk)| disk).collect()
+}
+
+/// Returns the unsettled disks that are moving. A handoff waits for each, so they go before the others.
+pub fn urgent(cluster: &Cluster) -> Vec<DiskId> {
+    let moving = cluster.catalog.records(&cluster.catalog.index.moving);
+    let unsettled = moving.filter(|record| !cluster.catalog.is_settled(record));
+    unsettled.map(|record| record.id).collect()
+}
+
+/// Returns the due disks that have no record.
+pub fn unknown_disks(cluster: &Cluster) -> BTreeSet<DiskId> {
+    let roll_calls = &cluster.fleet.roll_calls;
+    let suspects = (troubled(cluster).chain(&roll_calls.unaccounted)).chain(roll_calls.open.keys());
+    let unknown = suspects.filter(|disk| !cluster.catalog.disks.contains_key(disk));
+    unknown.copied().collect()
 }
 
 /// Returns the updates that make records for the due disks which have none. The disks whose names are
@@ -40,12 +60,10 @@ pub fn record_unknown_disks(
     undecided: &mut BTreeSet<DiskId>,
 ) -> Vec<RegistryUpdate> {
     let cluster = &state.current();
-    let is_unknown = |disk: &&DiskId| !cluster.catalog.disks.contains_key(*disk);
-    let unknown = BTreeSet::from_iter(due(cluster).filter(is_unknown).copied());
     let mut updates = Vec::new();
     let mut finished = Vec::new();
     let mut unproven = UnprovenRecords::default();
-    for disk in unknown {
+    for disk in unknown_disks(cluster) {
         let update = roll_call::record_unknown_disk(cluster, disk, &mut unproven, undecided);
         // The update may conflict, or wait for another disk of the same name. So it is tried again.
         let is_reported = reported_copies(cluster, disk).next().is_some();
