@@ -71,10 +71,14 @@ impl Client {
     /// Sends a host's report to the leader.
     pub async fn report(&self, host: &HostName, report: &Report) -> ClientResult<Receipt> {
         let path = format!("/v1/agents/{host}/report");
-        self.call(RetryPolicy::Brief, Method::POST, &path, |request| {
-            request.json(report)
-        })
-        .await
+        let began = std::time::Instant::now();
+        let answer = self.call(RetryPolicy::Brief, Method::POST, &path, |it| {
+            it.json(report)
+        });
+        let answer: ClientResult<Receipt> = answer.await;
+        let is_fleet_large = answer.as_ref().ok().map(|it| it.wants_fewer_reports);
+        self.0.note_answer(began.elapsed(), is_fleet_large);
+        answer
     }
 
     /// Fails unless the cluster admits an agent of this version. It registers nothing.

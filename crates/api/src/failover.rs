@@ -36,6 +36,10 @@ const HEAD_START: Duration = Duration::from_secs(1);
 const SWAP_HEALTH_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long one try may take under [`RetryPolicy::Brief`].
 const BRIEF_TIMEOUT: Duration = Duration::from_millis(2500);
+/// In a large fleet, the times of a brief try grow to this many times the last answers', and to at most the next factor.
+/// That still lets a host leave a controller that has hung before it is taken to be down.
+const PATIENCE_PER_SECOND: f64 = 6.0;
+const PATIENCE_MAX: f64 = 3.0;
 /// How long one try may take at most under [`RetryPolicy::Swap`].
 const SWAP_TIMEOUT_MAX: Duration = Duration::from_secs(20);
 /// For how long a timeout under [`RetryPolicy::Swap`] lengthens the later tries.
@@ -87,6 +91,9 @@ pub(crate) struct Controllers {
     preferred: watch::Sender<usize>,
     /// When a try under [`RetryPolicy::Swap`] last timed out, and the timeout that it had.
     last_slow_swap: Mutex<Option<(Instant, Duration)>>,
+    /// By how much the times of a brief try are multiplied, if that is more than one. It is `None` once a receipt has said
+    /// that the fleet is small.
+    patience: Mutex<Option<f64>>,
     /// This is [`REPEAT_AFTER`], except in tests.
     repeat_after: Duration,
 }
@@ -135,6 +142,7 @@ impl Controllers {
             urls,
             preferred: watch::Sender::new(0),
             last_slow_swap: Mutex::default(),
+            patience: Mutex::new(Some(0.0)),
             repeat_after: REPEAT_AFTER,
         }
     }
@@ -155,6 +163,21 @@ impl Controllers {
                 self.preferred.send_replace(0);
             }
         }
+    }
+
+    /// Notes that a report has taken this `time`, and what its receipt has said. Every controller waits for one leader, so
+    /// asking another while it is slow would only add a connection, a copy of the report and a request for orders.
+    pub(crate) fn note_answer(&self, time: Duration, is_fleet_large: Option<bool>) {
+        let patience = &mut *self.patience.lock();
+        let wanted = (PATIENCE_PER_SECOND * time.as_secs_f64()).min(PATIENCE_MAX);
+        *patience = match is_fleet_large.unwrap_or(patience.is_some()) {
+            true => Some(wanted.max(0.9 * patience.unwrap_or(0.0))),
+            false => None,
+        };
+    }
+
+    fn stretched(&self, usual: Duration) -> Duration {
+        usual.mul_f64(self.patience.lock().map_or(1.0, |it| it.max(1.0)))
     }
 
     fn http(&self) -> reqwest::Client {
@@ -335,7 +358,8 @@ impl Controllers {
                 let unhealthy = self.until_unhealthy(index, SWAP_HEALTH_TIMEOUT);
                 timeout(HEAD_START, unhealthy).await.ok();
             }
-            (RetryPolicy::Brief | RetryPolicy::Swap, Some(_)) => sleep(HEAD_START).await,
+            (RetryPolicy::Brief, Some(_)) => sleep(self.stretched(HEAD_START)).await,
+            (RetryPolicy::Swap, Some(_)) => sleep(HEAD_START).await,
             (RetryPolicy::WaitForLeader, Some(index)) => {
                 self.until_unhealthy(index, HEAD_START).await
             }
@@ -394,7 +418,7 @@ impl Controllers {
         let gave_up = async {
             match policy {
                 RetryPolicy::Brief => {
-                    sleep(BRIEF_TIMEOUT).await;
+                    sleep(self.stretched(BRIEF_TIMEOUT)).await;
                     self.preferred.send_modify(|_| ());
                 }
                 RetryPolicy::Swap => {
@@ -543,6 +567,29 @@ mod tests {
         controllers.until_next_try(RetryPolicy::Swap, Some(0)).await;
 
         assert!(began.elapsed() < HEAD_START / 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_answers_put_off_a_second_try_until_they_are_prompt_again() {
+        let controllers =
+            Controllers::new(&vec!["127.0.0.1:1".to_owned(); 2], &Security::insecure());
+        let head_start = async || {
+            let began = Instant::now();
+            controllers
+                .until_next_try(RetryPolicy::Brief, Some(0))
+                .await;
+            began.elapsed().as_secs()
+        };
+
+        controllers.note_answer(Duration::from_secs(60), None);
+        assert_eq!(head_start().await, 3);
+
+        (0..12).for_each(|_| controllers.note_answer(Duration::from_millis(5), Some(true)));
+        assert_eq!(head_start().await, 1);
+
+        controllers.note_answer(Duration::from_secs(60), Some(false));
+        controllers.note_answer(Duration::from_secs(60), None);
+        assert_eq!(head_start().await, 1);
     }
 
     #[tokio::test]

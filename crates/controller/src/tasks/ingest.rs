@@ -75,13 +75,15 @@ fn receive(
     let State { catalog, fleet, .. } = state;
     // A report may list only the copies that have changed since an earlier report. If this leader
     // does not have that earlier report, it asks for a full one.
-    let wants_every_copy = report.changed_since.is_some()
-        && fleet
-            .hosts
-            .get(host)
-            .is_none_or(|earlier| !earlier.is_base_of(&report));
+    let earlier = fleet.hosts.get(host);
+    let lacks_base =
+        report.changed_since.is_some() && earlier.is_none_or(|it| !it.is_base_of(&report));
+    // An agent whose answer is slow sends the same report through another controller too.
+    let is_repeat = earlier
+        .is_some_and(|it| (it.incarnation, it.number) == (report.incarnation, report.number));
+    let wants_every_copy = lacks_base && !is_repeat;
     let mut standing = None;
-    if !wants_every_copy {
+    if !lacks_base {
         standing = reminders::standing_for(catalog, host, &report);
         // The registry may also have forgotten that this directory has lost the name and got it back.
         let has_later_tenure = standing.is_some_and(|own| {
