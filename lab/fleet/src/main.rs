@@ -63,7 +63,7 @@ async fn main() -> Result<()> {
     match place {
         Place::Run(options) => local::run(&options, load, &figures).await?,
         Place::Outside(options) => outside::run(&options, load, &figures).await?,
-        Place::Light(options) => drop(light::start(&options, load)?.join_all().await),
+        Place::Light(options) => drop(light::start(&options, load).await?.join_all().await),
         Place::Rollout(command) => rollout::perform(command, load.seed, &figures)?,
     }
     ensure!(

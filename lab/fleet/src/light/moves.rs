@@ -6,6 +6,9 @@ use tidewater_api::agent::{MoveReport, Phase};
 use tidewater_ownership::{Change, DiskId, DiskRecord, HostName, MoveId, MoveStats};
 use tokio::time::Instant;
 
+/// A handoff whose outcome is still unknown after this long is asked for again.
+const REPEAT_SECONDS: f64 = 0.5;
+
 /// The moves whose source is one host.
 #[derive(Debug, Default)]
 pub(super) struct Moves {
@@ -19,6 +22,7 @@ struct Move {
     record: DiskRecord,
     bytes_remaining: f64,
     report: MoveReport,
+    asked_at: Option<Instant>,
 }
 
 impl Moves {
@@ -34,6 +38,7 @@ impl Moves {
             let mut running = former.remove(&(job.rank, job.id)).unwrap_or_else(|| Move {
                 record: record.clone(),
                 bytes_remaining: bytes_remaining as f64,
+                asked_at: None,
                 report: MoveReport {
                     disk: record.id,
                     id: job.id,
@@ -64,7 +69,7 @@ impl Moves {
         self.all.extend(former);
     }
 
-    /// Spends the time since the last call on a link of this rate, and returns the seconds until the next move is copied.
+    /// Spends the time since the last call on a link of this rate, and returns the seconds until there is more to do.
     #[expect(
         clippy::cast_possible_truncation,
         clippy::cast_sign_loss,
@@ -87,14 +92,25 @@ impl Moves {
                 _ => next = next.or(Some(left as f64 / link as f64)),
             }
         }
-        next
+        let is_ending = (self.all.values())
+            .any(|it| matches!(it.report.phase, Phase::Ready | Phase::Switching));
+        next.or(is_ending.then_some(REPEAT_SECONDS))
     }
 
     /// The handoffs that are due, each with the host that would ask for it.
-    pub(super) fn handoffs(&self) -> Vec<(HostName, DiskId, Change)> {
-        let ready = (self.all.values()).filter(|it| it.report.phase == Phase::Ready);
-        let commit = |Move { record, report, .. }: &Move| {
+    pub(super) fn handoffs(&mut self) -> Vec<(HostName, DiskId, Change)> {
+        let ready = self.all.values_mut().filter(|it| {
+            matches!(it.report.phase, Phase::Ready | Phase::Switching)
+                && (it.asked_at).is_none_or(|at| at.elapsed().as_secs_f64() >= REPEAT_SECONDS)
+        });
+        let commit = |Move {
+                          record,
+                          report,
+                          asked_at,
+                          ..
+                      }: &mut Move| {
             let job = record.moving.as_ref().filter(|job| !job.held)?;
+            (report.phase, *asked_at) = (Phase::Switching, Some(Instant::now()));
             let change = Change::Commit {
                 copy: job.to.copy,
                 from: record.epoch,
@@ -104,12 +120,6 @@ impl Moves {
             Some((job.to.host.clone(), record.id, change))
         };
         ready.filter_map(commit).collect()
-    }
-
-    /// Notes that the destination of `disk` has won it.
-    pub(super) fn conclude(&mut self, disk: DiskId) {
-        let won = self.all.values_mut().filter(|it| it.record.id == disk);
-        won.for_each(|it| it.report.phase = Phase::Switching);
     }
 
     /// The moves' part of a report. One that has been handed over is reported once.
