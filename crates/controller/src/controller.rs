@@ -120,8 +120,6 @@ pub(crate) struct Controller {
     /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
     /// starts, and the limit leaves the registry room for handoffs and operators' requests.
     pub claim_permits: Semaphore,
-    /// The same, for the hosts that are being registered.
-    pub registration_permits: Semaphore,
 }
 
 /// Which controller leads, as far as this one knows.
@@ -252,7 +250,6 @@ impl Controller {
             inbox: Inbox::default(),
             may_lack_space: Default::default(),
             claim_permits: Semaphore::new(COMMITS_AT_ONCE),
-            registration_permits: Semaphore::new(COMMITS_AT_ONCE),
         }
     }
 

@@ -1,10 +1,11 @@
-//! The queue of hosts' reports. HTTP handlers add to it, and `tasks::ingest` applies what is
-//! waiting.
+//! The queues of hosts' reports. HTTP handlers add to them, `tasks::ingest` applies the reports, and `tasks::registering`
+//! first registers the hosts that need it.
 
 use parking_lot::Mutex;
 use tidewater_api::agent::{Receipt, Report};
 use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_ownership::HostName;
+use tidewater_transport::Identity;
 use tokio::sync::{Notify, oneshot};
 
 /// The most reports that may wait. This is three times the 10,000 hosts that the controller was
@@ -17,6 +18,18 @@ pub(crate) struct Inbox {
     pub waiting: Mutex<Vec<WaitingReport>>,
     /// Wakes the ingest task.
     pub arrived: Notify,
+    pub applicants: Mutex<Vec<Applicant>>,
+    /// Wakes the task that registers them.
+    pub applied: Notify,
+}
+
+/// A report whose host must be registered first, and the channel on which its handler gets it back.
+#[derive(Debug)]
+pub(crate) struct Applicant {
+    pub host: HostName,
+    pub report: Report,
+    pub certificate: Option<Identity>,
+    pub reply: oneshot::Sender<ApiResult<Report>>,
 }
 
 /// A host's report, and the channel on which its HTTP handler waits for the result.
@@ -39,21 +52,50 @@ pub(crate) enum IngestResult {
 impl Inbox {
     /// Queues a report, and waits until the ingest task has dealt with it.
     pub(crate) async fn submit(&self, host: &HostName, report: Report) -> ApiResult<IngestResult> {
-        let (sender, result) = oneshot::channel();
-        {
-            let mut waiting = self.waiting.lock();
-            if waiting.len() >= WAITING_MAX {
-                return Err(ApiError::unavailable("too many reports are waiting"));
-            }
-            waiting.push(WaitingReport {
-                host: host.clone(),
+        let ((reply, result), host) = (oneshot::channel(), host.clone());
+        enqueue(
+            &self.waiting,
+            WaitingReport {
+                host,
                 report,
-                reply: sender,
-            });
-        }
+                reply,
+            },
+        )?;
         self.arrived.notify_one();
-        result
-            .await
-            .map_err(|_| ApiError::unavailable("this controller is stopping"))
+        result.await.map_err(stopping)
     }
+
+    /// Has the registry brought up to date with `report`, and then gives that back.
+    pub(crate) async fn register(
+        &self,
+        host: &HostName,
+        report: Report,
+        certificate: Option<Identity>,
+    ) -> ApiResult<Report> {
+        let ((reply, result), host) = (oneshot::channel(), host.clone());
+        enqueue(
+            &self.applicants,
+            Applicant {
+                host,
+                report,
+                certificate,
+                reply,
+            },
+        )?;
+        self.applied.notify_one();
+        result.await.map_err(stopping)?
+    }
+}
+
+fn enqueue<T>(queue: &Mutex<Vec<T>>, item: T) -> ApiResult<()> {
+    let mut queue = queue.lock();
+    if queue.len() >= WAITING_MAX {
+        return Err(ApiError::unavailable("too many reports are waiting"));
+    }
+    queue.push(item);
+    Ok(())
+}
+
+fn stopping(_: oneshot::error::RecvError) -> ApiError {
+    ApiError::unavailable("this controller is stopping")
 }

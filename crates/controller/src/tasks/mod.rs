@@ -20,6 +20,7 @@ mod ingest;
 mod old_registry;
 mod questions;
 mod reclaiming;
+mod registering;
 mod registry_watch;
 mod roll_calls;
 mod scrubbing;
@@ -32,13 +33,15 @@ use crate::reconciler::{planning, stepping};
 /// Runs all background tasks. It never returns, and dropping it stops them.
 pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
     old_registry::take_over(controller).await;
-    // These two run as tasks of their own, so that a long round of planning never delays the orders
+    // These three run as tasks of their own, so that a long round of planning never delays the orders
     // that follow a compare-and-swap.
     let mut spawned = tokio::task::JoinSet::new();
     let for_watch = controller.clone();
     spawned.spawn(async move { registry_watch::run(&for_watch).await });
     let for_ingest = controller.clone();
     spawned.spawn(async move { ingest::run(&for_ingest).await });
+    let for_registering = controller.clone();
+    spawned.spawn(async move { registering::run(&for_registering).await });
     election::run(controller, || async {
         // So does all of the leader's work but failovers and roll calls, so that nothing holds those up. These
         // tasks end with the term.
