@@ -365,6 +365,18 @@ impl Controller {
         caller: &Caller,
         decision: impl Fn(&Cluster) -> ApiResult<(RegistryUpdate, T)>,
     ) -> ApiResult<T> {
+        self.decide_in(None, caller, decision).await
+    }
+
+    /// Like [`Controller::decide`], for updates that would conflict with all others in their `queue`. One that is held
+    /// back gives its place up meanwhile.
+    pub(crate) async fn decide_in<T: Serialize + DeserializeOwned>(
+        &self,
+        queue: Option<&tokio::sync::Mutex<()>>,
+        caller: &Caller,
+        decision: impl Fn(&Cluster) -> ApiResult<(RegistryUpdate, T)>,
+    ) -> ApiResult<T> {
+        let mut place = None;
         let requested_at = Some(self.read(|cluster| cluster.fleet.stamp()));
         let (began, mut conflicts, mut turn) = (Instant::now(), 0, None);
         while conflicts < CONFLICTS_MAX {
@@ -400,8 +412,11 @@ impl Controller {
                 (mark, decided)
             };
             if let Some(why) = update.why_held_back() {
-                turn = None;
+                (turn, place) = (None, None);
                 pause_for_answer(began, why).await?;
+                continue;
+            } else if let Some(queue) = queue.filter(|_| place.is_none()) {
+                place = Some(queue.lock().await);
                 continue;
             } else if update.takes_room() && turn.is_none() {
                 turn = Some(self.planning.lock().await);

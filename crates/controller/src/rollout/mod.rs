@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use tidewater_cluster::store::RegistryUpdate;
 use tidewater_cluster::{ApiResult, Cluster};
-use tidewater_policy::rollout::{self, Draft, facts, update};
+use tidewater_policy::rollout::{self, Draft, TURNS_PER_STEP_MAX, facts, update};
+use tokio::sync::MutexGuard;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,6 +33,9 @@ const TICK: Duration = Duration::from_millis(250);
 /// time, and the loops must leave the processors to others.
 const REST_PER_WORK: u32 = 10;
 
+/// Bounds a turn whose steps keep conflicting. It is enough to withdraw 6,000 intents.
+const STEPS_PER_TURN_MAX: usize = 100;
+
 /// Carries out a request, which `command` makes of the rollout `id`.
 pub(crate) async fn change(
     controller: &Controller,
@@ -39,7 +43,6 @@ pub(crate) async fn change(
     id: &str,
     command: impl Fn(&Cluster, &mut Draft) -> ApiResult<()>,
 ) -> ApiResult<()> {
-    let _guard = controller.rollouts.changing.lock().await;
     let decision = |cluster: &Cluster| {
         let mut draft = rollout::draft(cluster, cluster.catalog.rollouts.get(id)?);
         command(cluster, &mut draft)?;
@@ -50,18 +53,33 @@ pub(crate) async fn change(
             (),
         ))
     };
-    controller.decide(caller, decision).await
+    (controller.decide_in(Some(&controller.rollouts.changing), caller, decision)).await
 }
 
-/// Stores the update that `step` decides on the leader's own authority, if it decides one.
-pub(super) async fn commit(
-    controller: &Controller,
-    step: impl FnOnce(&Cluster) -> Option<RegistryUpdate>,
-) -> ApiResult<()> {
-    let _guard = controller.rollouts.changing.lock().await;
-    match controller.read(step) {
-        Some(update) => controller.commit_all(vec![update], "rollout").await,
-        None => Ok(()),
+/// The right to change rollouts on the leader's own authority. A round keeps it for all its steps, so that it queues only
+/// once behind the requests of hundreds of workers.
+pub(super) struct Turn<'a> {
+    controller: &'a Controller,
+    _place: MutexGuard<'a, ()>,
+}
+
+impl<'a> Turn<'a> {
+    pub(super) async fn take(controller: &'a Controller) -> Self {
+        let _place = controller.rollouts.changing.lock().await;
+        Self { controller, _place }
+    }
+
+    /// Stores the update that `step` decides, and returns whether it has decided one.
+    pub(super) async fn commit(
+        &self,
+        step: impl FnOnce(&Cluster) -> Option<RegistryUpdate>,
+    ) -> ApiResult<bool> {
+        let updates = Vec::from_iter(self.controller.scan(step));
+        let is_due = !updates.is_empty();
+        if is_due {
+            self.controller.commit_all(updates, "rollout").await?;
+        }
+        Ok(is_due)
     }
 }
 
@@ -99,15 +117,24 @@ async fn advance(controller: &Controller) -> ApiResult<Duration> {
     let mut work = began.elapsed();
     controller.commit_all(excuses, "rollout").await?;
     for id in ids {
-        let step = |cluster: &Cluster| {
-            let began = Instant::now();
-            let stored = cluster.catalog.rollouts.get(&id).ok()?;
-            let mut draft = rollout::draft(cluster, stored);
-            draft.advance(|host| facts(cluster, stored, host));
-            work += began.elapsed();
-            (!draft.is_unchanged()).then(|| update::of(cluster, draft))
-        };
-        commit(controller, step).await?;
+        let turn = Turn::take(controller).await;
+        // A step changes only so many turns.
+        for _ in 0..STEPS_PER_TURN_MAX {
+            let mut is_full = false;
+            let step = |cluster: &Cluster| {
+                let began = Instant::now();
+                let stored = cluster.catalog.rollouts.get(&id).ok()?;
+                let mut draft = rollout::draft(cluster, stored);
+                draft.advance(|host| facts(cluster, stored, host));
+                work += began.elapsed();
+                is_full = draft.turns.len() >= TURNS_PER_STEP_MAX;
+                (!draft.is_unchanged()).then(|| update::of(cluster, draft))
+            };
+            turn.commit(step).await?;
+            if !is_full {
+                break;
+            }
+        }
     }
     Ok(work)
 }
@@ -124,10 +151,10 @@ async fn keep_steering(controller: Arc<Controller>) {
                 work += steering::steer(&controller, id, schedulers.entry(id.clone()).or_default())
                     .await?;
             }
-            commit(&controller, |it| {
-                update::expired(it, controller.config.keep_history)
-            })
-            .await?;
+            let expired = |it: &Cluster| update::expired(it, controller.config.keep_history);
+            if controller.read(expired).is_some() {
+                Turn::take(&controller).await.commit(expired).await?;
+            }
             Ok(work)
         };
         rest(round.await).await;

@@ -13,8 +13,8 @@ use tidewater_policy::rollout::{
 use tidewater_policy::schedule::Roll;
 use tokio::time::Instant;
 
-use super::commit;
 use super::scheduler::Scheduler;
+use super::{STEPS_PER_TURN_MAX, Turn};
 use crate::controller::Controller;
 
 /// What would become of a rollout that is not stored.
@@ -49,7 +49,14 @@ pub(super) async fn steer(
     id: &str,
     scheduler: &mut Scheduler,
 ) -> ApiResult<Duration> {
-    step(controller, id, puts::tend).await?;
+    // A step withdraws only so many intents, and thousands can end during one round of a large fleet.
+    let turn = Turn::take(controller).await;
+    for _ in 0..STEPS_PER_TURN_MAX {
+        if !step(&turn, id, puts::tend).await? {
+            break;
+        }
+    }
+    drop(turn);
     let began = Instant::now();
     let roll = controller.scan(|cluster| {
         let stored = cluster.catalog.rollouts.get(id)?;
@@ -60,14 +67,15 @@ pub(super) async fn steer(
     };
     let work = began.elapsed();
     let next = scheduler.next(controller, &roll).await;
+    let turn = Turn::take(controller).await;
     for hosts in next.retreat.chunks(TURNS_PER_STEP_MAX) {
-        edit(controller, id, |_, draft| {
+        edit(&turn, id, |_, draft| {
             hosts.iter().for_each(|host| draft.retreat(host))
         })
         .await?;
     }
     for hosts in next.drain.chunks(TURNS_PER_STEP_MAX) {
-        edit(controller, id, |cluster, draft| {
+        edit(&turn, id, |cluster, draft| {
             // A cancelled rollout hands a host on, unless that has gone down after all.
             let turn = |host| cluster.catalog.rollouts.turn_of(host);
             (hosts.iter())
@@ -77,7 +85,7 @@ pub(super) async fn steer(
         .await?;
     }
     for wishes in next.moves.chunks(puts::INTENTS_PER_STEP_MAX) {
-        step(controller, id, |cluster, draft| {
+        step(&turn, id, |cluster, draft| {
             // No byte may leave a host that a pause or a limit has just kept from going out.
             let is_as_planned = next
                 .drain
@@ -88,7 +96,7 @@ pub(super) async fn steer(
         })
         .await?;
     }
-    step(controller, id, |cluster, mut draft| {
+    step(&turn, id, |cluster, mut draft| {
         skip_removed(cluster, &mut draft);
         // The scheduler must have seen each host as it is now, because one that is back may be due its VMs.
         let is_seen = draft.stored.hosts_left() == 0
@@ -104,6 +112,7 @@ pub(super) async fn steer(
         (!draft.is_unchanged()).then(|| update::of(cluster, draft))
     })
     .await?;
+    drop(turn);
     let began = Instant::now();
     let outlook =
         controller.scan(|it| ApiResult::Ok(outlook(it, it.catalog.rollouts.get(id)?, next)));
@@ -121,11 +130,11 @@ pub(super) async fn steer(
 }
 
 async fn step(
-    controller: &Controller,
+    turn: &Turn<'_>,
     id: &str,
     decide: impl FnOnce(&Cluster, Draft) -> Option<RegistryUpdate>,
-) -> ApiResult<()> {
-    commit(controller, |cluster| {
+) -> ApiResult<bool> {
+    turn.commit(|cluster| {
         decide(
             cluster,
             rollout::draft(cluster, cluster.catalog.rollouts.get(id).ok()?),
@@ -135,11 +144,11 @@ async fn step(
 }
 
 async fn edit(
-    controller: &Controller,
+    turn: &Turn<'_>,
     id: &str,
     change: impl FnOnce(&Cluster, &mut Draft),
-) -> ApiResult<()> {
-    step(controller, id, |cluster, mut draft| {
+) -> ApiResult<bool> {
+    step(turn, id, |cluster, mut draft| {
         change(cluster, &mut draft);
         (!draft.is_unchanged()).then(|| update::of(cluster, draft))
     })

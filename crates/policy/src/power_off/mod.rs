@@ -251,8 +251,11 @@ fn left_behind<'a>(
     };
     // An attached disk has guests only on the hosts of its attachments. Any other may have them anywhere.
     let plain = move || retired().filter(|(record, _)| record.attachments.live().is_empty());
-    let anywhere = (plain().take(1))
-        .flat_map(|_| cluster.catalog.hosts.keys())
+    // The hosts without a dated report include all that have none, and are usually few. Only a leader keeps track of them.
+    let untracked = (cluster.catalog.hosts.keys()).take_while(|_| !cluster.leading);
+    let undated = (cluster.fleet.attention.unheard_since(0.0)).take_while(|_| cluster.leading);
+    let anywhere = (untracked.chain(undated))
+        .take_while(move |_| plain().next().is_some())
         .filter(is_unheard)
         .filter(move |other| !plain().all(|(record, _)| is_fenced(record, other)));
     let attached = retired().flat_map(|(record, _)| record.attachments.live());
