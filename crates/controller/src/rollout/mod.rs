@@ -1,9 +1,10 @@
 //! The leader's loops that carry out the decisions of [`tidewater_policy::rollout`].
 //!
 //! One loop advances the hosts' turns, with the new evidence that `inspection` gathers. The other is `steering`, which asks the
-//! `scheduler` what to do next. That has a `search` for a better strategy run meanwhile, and learns `speeds` as moves end.
+//! `scheduler` what to do next. That has a `search` for a better strategy run meanwhile, and learns `speeds` and its `pace`.
 
 mod inspection;
+mod pace;
 mod scheduler;
 mod search;
 mod speeds;

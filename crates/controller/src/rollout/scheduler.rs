@@ -12,6 +12,7 @@ use tidewater_schedule::{self as pure, Fleet, Move, Search, Slot, Stage, Strateg
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
+use super::pace::Pace;
 use super::search::{self, Found};
 use super::speeds::Speeds;
 use crate::controller::Controller;
@@ -50,6 +51,7 @@ pub(crate) struct Scheduler {
     /// Since when some group has been pinned.
     pinned_since: Option<Instant>,
     speeds: Speeds,
+    pace: Pace,
 }
 
 /// The last round.
@@ -199,14 +201,24 @@ impl Scheduler {
     }
 
     /// What the last round and the last search have found, with nothing to order.
-    fn standing(&self, roll: &Roll) -> Next {
+    fn standing(&mut self, roll: &Roll) -> Next {
+        let mut forecast = self.found.as_ref().and_then(Found::forecast);
+        match forecast.as_mut().filter(|_| roll.may_start) {
+            Some(forecast) => {
+                let is_back = |it: &&Stage| matches!(it, Stage::Done | Stage::Soaking { .. });
+                let done = roll.hosts.values().filter(is_back).count();
+                (self.pace).correct(forecast, Instant::now(), done, roll.limits.max_out);
+            }
+            None if roll.may_start => {}
+            None => self.pace.forget(),
+        }
         let mut blocked = self.found.as_ref().map(Found::blocked).unwrap_or_default();
         blocked.retain(|host, _| roll.hosts.get(host) == Some(&Stage::Waiting));
         blocked.extend(self.last.iter().flat_map(|last| last.blocked.clone()));
         Next {
             blocked,
             is_settled: self.last.as_ref().is_some_and(|last| last.is_settled),
-            forecast: self.found.as_ref().and_then(Found::forecast),
+            forecast,
             ..Next::default()
         }
     }

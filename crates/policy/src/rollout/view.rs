@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::window::after_open_for;
 use tidewater_api::{Rollout, RolloutHost, RolloutHostState, RolloutState, Safeguards, TurnTimes};
-use tidewater_cluster::fleet::Outlook;
+use tidewater_cluster::fleet::{Hindrance, Outlook};
 use tidewater_cluster::store::rollouts::{Stage, Stored};
 use tidewater_cluster::{ApiResult, Cluster};
 use tidewater_ownership::HostName;
@@ -138,7 +138,13 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
         bytes_left: forecast.map(|it| it.bytes),
         seconds_left: match entry.state {
             RolloutState::Completed => Some(0.0),
-            _ if !is_running || hindered.values().any(|it| it.is_unforeseen) => None,
+            _ if !is_running
+                || hindered
+                    .values()
+                    .any(|it| spoils_estimate(cluster, rollout, it)) =>
+            {
+                None
+            }
             _ => end().and_then(|end| seconds_left(end.duration_since(now), is_midway)),
         },
         patch_seconds: forecast.map(|it| it.reboot_seconds),
@@ -153,6 +159,15 @@ fn brief(cluster: &Cluster, rollout: Stored, outlook: Option<&Outlook>) -> Rollo
         ended_at: entry.ended_at,
         revision: entry.version.0,
     }
+}
+
+/// Whether nobody can say when the rollout will end. Among hundreds of hosts, one is always held up for a moment.
+fn spoils_estimate(cluster: &Cluster, rollout: Stored, hindrance: &Hindrance) -> bool {
+    const MANY_HOSTS: usize = 32;
+    const MOMENT_SECONDS: f64 = 30.0;
+    hindrance.is_unforeseen
+        && (rollout.count(Stage::OUT) < MANY_HOSTS
+            || cluster.now - hindrance.since >= MOMENT_SECONDS)
 }
 
 /// A forecast that has run out while the rollout `is_midway` says nothing of the hosts that are left.

@@ -1,0 +1,116 @@
+//! Corrects a large rollout's forecast by how earlier ones have turned out.
+//!
+//! The model knows links and reboots. It does not know how long a busy leader, a worker or a slow check takes over each
+//! host. Suppose that it expected the next 300 hosts to be back within 40 s, and they took 60 s. Its present forecast is
+//! then stretched by half.
+
+use std::time::Instant;
+
+use tidewater_cluster::fleet::Forecast;
+
+/// Fewer hosts than this say too little about the pace. It is a judgement.
+const HOSTS_MIN: usize = 32;
+/// One stoppage must not swamp the model.
+const STRETCH_MIN: f64 = 0.5;
+const STRETCH_MAX: f64 = 8.0;
+
+/// The earlier forecasts that are still of use, the oldest first.
+#[derive(Debug, Default)]
+pub(super) struct Pace(Vec<Expectation>);
+
+#[derive(Debug)]
+struct Expectation {
+    at: Instant,
+    /// How many hosts were done then.
+    done: usize,
+    reboot_seconds: f64,
+    /// After how long each of the others was to be back, in order.
+    backs: Vec<f64>,
+}
+
+impl Pace {
+    /// Call this while the rollout may not go on, which says nothing about its pace.
+    pub(super) fn forget(&mut self) {
+        self.0.clear();
+    }
+
+    /// Stretches `forecast`, which holds `now`, when this many hosts are `done` and `max_out` may be out at once.
+    pub(super) fn correct(
+        &mut self,
+        forecast: &mut Forecast,
+        now: Instant,
+        done: usize,
+        max_out: usize,
+    ) {
+        // A period that is shorter than two turns mostly shows when in their turns the hosts happened to be.
+        let span = (2 * max_out).max(HOSTS_MIN);
+        // Until one host is back, the time of a reboot is only a guess.
+        if done > 0 && (self.0.last()).is_none_or(|last| done >= last.done + span / 4) {
+            let mut backs = Vec::from_iter(forecast.hosts.iter().map(|(.., back)| *back));
+            backs.sort_by(f64::total_cmp);
+            let reboot_seconds = forecast.reboot_seconds;
+            self.0.push(Expectation {
+                at: now,
+                done,
+                reboot_seconds,
+                backs,
+            });
+        }
+        while self.0.get(1).is_some_and(|next| done >= next.done + span) {
+            self.0.remove(0);
+        }
+        let Some(then) = self.0.first().filter(|it| done >= it.done + HOSTS_MIN) else {
+            return;
+        };
+        let hosts = done - then.done;
+        // The model has learnt by itself how long reboots take, and that must not count twice.
+        let learnt =
+            (forecast.reboot_seconds - then.reboot_seconds) * hosts.div_ceil(max_out.max(1)) as f64;
+        let expected = (then.backs.get(hosts - 1)).map(|seconds| seconds + learnt);
+        if let Some(expected) = expected.filter(|it| *it > 0.0) {
+            let stretch =
+                ((now - then.at).as_secs_f64() / expected).clamp(STRETCH_MIN, STRETCH_MAX);
+            forecast.seconds *= stretch;
+            for (_, out, down, back) in &mut forecast.hosts {
+                (*out, *down, *back) = (*out * stretch, *down * stretch, *back * stretch);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The corrected time for 900 hosts, 100 at a time, after the 100 before them have taken `seconds` and not 10.
+    fn estimate(seconds: u64, reboot_seconds: f64) -> f64 {
+        let forecast = |turns: u32, reboot_seconds: f64| {
+            let back = |host: u32| f64::from(host / 100 + 1) * (5.0 + reboot_seconds);
+            let hosts = (0..100 * turns).map(|it| ("ash".parse().unwrap(), 0.0, 0.0, back(it)));
+            let seconds = back(100 * turns - 1);
+            Forecast {
+                seconds,
+                bytes: 0,
+                reboot_seconds,
+                hosts: hosts.collect(),
+            }
+        };
+        let (mut pace, began) = (Pace::default(), Instant::now());
+        pace.correct(&mut forecast(10, 5.0), began, 1, 100);
+        let mut later = forecast(9, reboot_seconds);
+        pace.correct(&mut later, began + Duration::from_secs(seconds), 101, 100);
+        later.seconds
+    }
+
+    #[test]
+    fn a_delay_that_the_model_does_not_know_stretches_its_forecast() {
+        assert_eq!([estimate(10, 5.0), estimate(20, 5.0)], [90.0, 180.0]);
+    }
+
+    #[test]
+    fn a_longer_reboot_that_the_model_has_learnt_counts_only_once() {
+        assert_eq!(estimate(20, 15.0), 180.0);
+    }
+}
