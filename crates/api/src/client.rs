@@ -538,6 +538,19 @@ impl Client {
         self.send(Method::POST, "/v1/evacuations", request).await
     }
 
+    /// The same, but a large evacuation is answered once it is stored, and may not have all its moves yet.
+    pub async fn evacuate_promptly(&self, request: &StartEvacuation) -> ClientResult<Evacuation> {
+        let (name, value) = crate::wire::RESPOND_ASYNC;
+        let fill = |it: RequestBuilder| it.header(name, value).json(request);
+        (self.call(
+            RetryPolicy::WaitForLeader,
+            Method::POST,
+            "/v1/evacuations",
+            fill,
+        ))
+        .await
+    }
+
     /// Lets a prepared evacuation cordon its hosts, send what is left and hand its disks over.
     pub async fn start_evacuation(&self, id: &str) -> ClientResult<Evacuation> {
         self.steer_evacuation(id, "start").await

@@ -22,6 +22,8 @@ pub const RETRY_HEADER: &str = "tidewater-retry";
 pub const FIRST_MARK_HEADER: &str = "tidewater-first-mark";
 /// Marks a response which says that the outcome is unknown, and that no retry can tell it either.
 pub const NO_RETRY_HEADER: &str = "tidewater-no-retry";
+/// The header and the value of RFC 7240, with which a client asks not to wait for the effects of its order.
+pub const RESPOND_ASYNC: (&str, &str) = ("prefer", "respond-async");
 
 /// Carries an agent's [`AgentKey`](crate::agent::AgentKey) with a compare-and-swap.
 pub const AGENT_HEADER: &str = "tidewater-agent";

@@ -2,20 +2,28 @@
 //! carries out.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::extract::{Path, State};
+use axum::http::HeaderMap;
 use axum::{Extension, Json};
+use tidewater_api::wire::RESPOND_ASYNC;
 use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
 use tidewater_cluster::store::{Avoid, Intent, Producer, Wish};
+use tidewater_cluster::turns::ITEMS_PER_TURN;
 use tidewater_cluster::{ApiError, ApiResult, Cluster, find_drive};
 use tidewater_ownership::{DriveId, HostName};
 use tidewater_policy::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use tidewater_policy::{capacity, checks, hosts, intents, views};
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
-use crate::reconciler::planning::{act_now, forecast};
+use crate::reconciler::planning::{act, act_now, forecast};
+
+/// How long the loops get to make the moves of a large evacuation. It is twice what 6,000 have needed.
+const MOVES_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -72,10 +80,14 @@ async fn show(controller: &Controller, id: &str) -> Reply<Evacuation> {
 /// Cordons hosts, and moves every disk and standby off them. If one evacuation already covers
 /// all those hosts, that one is the answer. Unless the request is only to prepare, it takes over
 /// whatever has been prepared for those hosts.
+///
+/// With the header `Prefer: respond-async`, an order for more than 256 disks is answered once it is stored, and may not
+/// have all its moves yet.
 #[utoipa::path(post, path = "/v1/evacuations", tag = "evacuations", responses((status = OK, body = Evacuation)))]
 async fn evacuate(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
     Json(request): Json<StartEvacuation>,
 ) -> Reply<Evacuation> {
     controller.await_hosts().await;
@@ -92,7 +104,14 @@ async fn evacuate(
         ));
     }
     let id = order(&controller, &caller, &request).await?;
-    plan_and_show(&controller, &id).await
+    if !is_large(&controller, &id) {
+        return plan_and_show(&controller, &id).await;
+    }
+    let (name, value) = RESPOND_ASYNC;
+    if headers.get(name).is_none_or(|it| it != value) {
+        await_moves(&controller, &id).await?;
+    }
+    show(&controller, &id).await
 }
 
 /// An evacuation, if there was one to check, with what it could not find a place for.
@@ -203,6 +222,35 @@ fn join(existing: &Intent, hold: bool) -> ApiResult<String> {
 pub(super) async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Evacuation> {
     act_now(controller).await?;
     show(controller, id).await
+}
+
+/// Waits until the loops have made a move for each disk that is to leave. Their further rounds would take seconds, and
+/// so would the hosts' examinations of their copies.
+async fn await_moves(controller: &Controller, id: &str) -> ApiResult<()> {
+    let lacks_move = |cluster: &Cluster, host: &HostName| {
+        let mut owned = (cluster.catalog.on_host(host)).filter(|it| it.owner.host == *host);
+        owned.any(|it| cluster.catalog.latest_move(id, it.id).is_none())
+    };
+    let mut hosts = controller.read(|cluster| {
+        let intent = cluster.catalog.intents.get(id);
+        Vec::from_iter(intent.into_iter().flat_map(|it| it.hosts()).cloned())
+    });
+    let have_moves = controller.until(|cluster| {
+        while hosts.pop_if(|host| !lacks_move(cluster, host)).is_some() {}
+        hosts.is_empty().then_some(())
+    });
+    // Some disk may be blocked. A round of the request's own then shows why.
+    match timeout(MOVES_TIMEOUT, have_moves).await {
+        Ok(()) => Ok(()),
+        Err(_) => act(controller).await,
+    }
+}
+
+fn is_large(controller: &Controller, id: &str) -> bool {
+    controller.read(|cluster| {
+        let intent = (cluster.catalog.intents.get(id)).filter(|it| it.hosts().next().is_some());
+        intent.is_some_and(|it| intents::scope(cluster, it).nth(ITEMS_PER_TURN).is_some())
+    })
 }
 
 /// Builds the entry for a new evacuation, with the request's racks expanded into hosts.

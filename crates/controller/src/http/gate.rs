@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tidewater_api::wire::{
     AGENT_HEADER, DASHBOARD_HEADER, FIRST_MARK_HEADER, NO_RETRY_HEADER, REQUEST_ID_HEADER,
-    RETRY_HEADER, VERSION_HEADER, base_url, is_dashboard_change,
+    RESPOND_ASYNC, RETRY_HEADER, VERSION_HEADER, base_url, is_dashboard_change,
 };
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_policy::events::Order;
@@ -454,6 +454,7 @@ async fn forward(
         CONTENT_TYPE.as_str(),
         AGENT_HEADER,
         FIRST_MARK_HEADER,
+        RESPOND_ASYNC.0,
         VERSION_HEADER,
     ] {
         if let Some(value) = parts.headers.get(name) {

@@ -96,7 +96,8 @@ pub(crate) async fn act_now(controller: &Controller) -> ApiResult<()> {
     act(controller).await
 }
 
-async fn act(controller: &Controller) -> ApiResult<()> {
+/// The first half of [`act_now`], which waits for no host.
+pub(crate) async fn act(controller: &Controller) -> ApiResult<()> {
     // Otherwise the loop would begin the same round, and the request would wait for both.
     let turn = controller.planning.lock().await;
     for _ in 0..TRIES_PER_REQUEST {

@@ -72,6 +72,40 @@ async fn an_evacuation_that_is_counted_in_slices_shows_each_disk_once() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_evacuation_is_answered_with_its_moves_unless_its_client_does_not_wait() {
+    patiently(async {
+        let cluster = &Cluster::start(Kind::Embedded).await;
+        for (host, batch) in ["ash", "aspen"]
+            .into_iter()
+            .flat_map(|it| (0..9).map(move |n| (it, n)))
+        {
+            let create = async |index| {
+                cluster
+                    .create(&format!("{host}-{batch}-{index}"), host)
+                    .await
+            };
+            join_all((0..30).map(create)).await;
+        }
+        cluster.decline_handoffs(true);
+        let order = |host| StartEvacuation {
+            to: vec![name("birch")],
+            ..of(host)
+        };
+
+        let whole = cluster.client.evacuate(&order("ash")).await.unwrap();
+        let prompt = cluster
+            .client
+            .evacuate_promptly(&order("aspen"))
+            .await
+            .unwrap();
+
+        assert_eq!((whole.moves.len(), prompt.disks_left), (270, 270));
+        evacuation_until(cluster, &prompt.id, |it| it.moves.len() == 270).await;
+    })
+    .await;
+}
+
 async fn an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_standbys(
     mut cluster: Cluster,
 ) {

@@ -22,8 +22,7 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    /// Plans for the evacuation with the id `proposed`. That takes seconds in a large fleet, so the
-    /// caller must not hold the state's lock.
+    /// Plans for the evacuation with the id `proposed`.
     pub fn new(input: PlannerInput, proposed: &str) -> Self {
         let PlannerInput {
             sites,

@@ -81,7 +81,11 @@ impl Evacuate {
             prepare: self.prepare,
             drive: self.drive,
         };
-        let evacuation = client.evacuate(&request).await?;
+        // A script that does not wait gets this answer, and may count on its moves.
+        let evacuation = match output.is_json() && !self.waiting.wait {
+            true => client.evacuate(&request).await?,
+            false => client.evacuate_promptly(&request).await?,
+        };
         if self.dry_run {
             return show_plan(&evacuation, output);
         }
