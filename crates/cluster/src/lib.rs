@@ -27,7 +27,7 @@ pub mod turns;
 mod view;
 
 pub use failure::{ApiError, ApiResult};
-pub use shared::{Shared, Table};
+pub use shared::{Shared, SortedTable, Table};
 pub use view::{
     ANSWER_SECONDS, Cluster, FORGOTTEN_SECONDS, Flaw, Overcommit, Policy, Soundness, State,
     disputes, drive_problem, find_drive, flaws, has_drives, has_found_no_copy, hung_drive,

@@ -9,7 +9,7 @@
 
 use std::borrow::Borrow;
 use std::hash::Hash;
-use std::ops::{Deref, DerefMut, Index};
+use std::ops::{Deref, DerefMut, Index, RangeBounds};
 use std::sync::Arc;
 
 /// A value that is copied whole when it is first changed while a copy of the state has it too.
@@ -113,5 +113,59 @@ impl<K: Clone + Eq + Hash, V: Clone> Index<&K> for Table<K, V> {
 
     fn index(&self, key: &K) -> &V {
         &self.0[key]
+    }
+}
+
+/// A [`Table`] that is listed in the order of its keys. Finding a name in a tree of 10,000 reads a dozen others, so this
+/// keeps a hash map beside the tree.
+#[derive(Clone, Debug)]
+pub struct SortedTable<K: Ord, V> {
+    table: Table<K, V>,
+    sorted: imbl::OrdMap<K, Arc<V>>,
+}
+
+impl<K: Ord, V> Default for SortedTable<K, V> {
+    fn default() -> Self {
+        Self {
+            table: Table::default(),
+            sorted: imbl::OrdMap::new(),
+        }
+    }
+}
+
+impl<K: Ord, V> Deref for SortedTable<K, V> {
+    type Target = Table<K, V>;
+
+    fn deref(&self) -> &Table<K, V> {
+        &self.table
+    }
+}
+
+impl<K: Clone + Hash + Ord, V: Clone> SortedTable<K, V> {
+    pub fn range(&self, range: impl RangeBounds<K>) -> impl Iterator<Item = (&K, &V)> {
+        (self.sorted.range(range)).map(|(key, value)| (key, &**value))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.sorted.iter().map(|(key, value)| (key, &**value))
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.iter().map(|(key, _)| key)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.iter().map(|(_, value)| value)
+    }
+
+    /// Stores or removes the value under `key`, and returns the former one.
+    pub fn set(&mut self, key: K, value: Option<V>) -> Option<V> {
+        self.sorted.remove(&key);
+        let former = self.table.remove(&key);
+        if let Some(value) = value.map(Arc::new) {
+            self.sorted.insert(key.clone(), Arc::clone(&value));
+            self.table.0.insert(key, value);
+        }
+        former
     }
 }

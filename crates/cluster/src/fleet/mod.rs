@@ -523,7 +523,7 @@ impl Fleet {
         let calls = &mut self.roll_calls;
         calls.latest_seen = calls.latest_seen.max(report.seen);
         if let Some(previous) = previous.filter(|_| report.changed_since.is_none()) {
-            calls.remove(host, previous);
+            calls.remove(host, previous, &report.copies);
         }
         calls.add(catalog, host, &report.copies);
         calls.add_deletions(catalog, host, &report.deletions);
@@ -761,9 +761,9 @@ impl Fleet {
             .hosts
             .get(host)
             .into_iter()
-            .flat_map(|status| status.copies.keys());
-        copies
-            .filter_map(|copy| Some((*copy, self.lags.get(copy)?.to_relay(now)?)))
+            .flat_map(|status| status.copies.values());
+        (copies.filter(|it| it.state != CopyState::Serving))
+            .filter_map(|it| Some((it.copy, self.lags.get(&it.copy)?.to_relay(now)?)))
             .collect()
     }
 
@@ -927,7 +927,7 @@ impl Fleet {
         }
         self.index_guests(host, &Default::default());
         if let Some(status) = self.hosts.remove(host) {
-            self.roll_calls.remove(host, &status);
+            self.roll_calls.remove(host, &status, &[]);
         }
         self.announced_up.remove(host);
         self.joining.remove(host);

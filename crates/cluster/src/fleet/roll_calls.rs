@@ -107,11 +107,14 @@ impl RollCalls {
         }
     }
 
-    /// Forgets the copies in an earlier report of `host`.
-    pub fn remove(&mut self, host: &HostName, earlier: &HostStatus) {
-        for copy in earlier.copies.values() {
+    /// Forgets the copies in an `earlier` report of `host` that are not among those which it has `now`.
+    pub fn remove(&mut self, host: &HostName, earlier: &HostStatus, now: &[CopyReport]) {
+        let kept =
+            std::collections::HashSet::<_>::from_iter(now.iter().map(|it| (it.disk, it.copy)));
+        let gone = (earlier.copies.values()).filter(|it| !kept.contains(&(it.disk, it.copy)));
+        for copy in gone {
             if let Some(known) = self.copies.get_mut(&copy.disk) {
-                known.retain(|location| location.host != *host);
+                known.retain(|at| at.host != *host || at.copy != copy.copy);
                 if known.is_empty() {
                     self.copies.remove(&copy.disk);
                 }

@@ -30,7 +30,7 @@ use super::log::{EventsEntry, Log, OrderEntry};
 use super::machines::{Machines, VmEntry};
 use super::rollouts::{RolloutChange, Rollouts};
 use super::rules::{GroupEntry, Rules, RulesEntry};
-use crate::shared::{Shared, Table};
+use crate::shared::{Shared, SortedTable, Table};
 
 /// Every entry of the registry, decoded, as of one revision.
 ///
@@ -51,9 +51,9 @@ pub struct Catalog {
     pub intents: Intents,
     pub homes: Homes,
     pub failovers: OrdMap<HostName, Versioned<FailoverEntry>>,
-    pub hosts: OrdMap<HostName, Versioned<HostEntry>>,
+    pub hosts: SortedTable<HostName, Versioned<HostEntry>>,
     pub racks: OrdMap<String, Versioned<RackEntry>>,
-    pub stored_high_water_marks: OrdMap<HostName, Versioned<HighWaterMarksEntry>>,
+    pub stored_high_water_marks: SortedTable<HostName, Versioned<HighWaterMarksEntry>>,
     pub revocations: OrdMap<String, Versioned<Revocation>>,
     pub requests: OrdMap<uuid::Uuid, Versioned<RequestEntry>>,
     pub waivers: OrdMap<HostName, Versioned<Waiver>>,
@@ -207,8 +207,9 @@ impl Catalog {
             }
             MoveEntry::PREFIX => return Ok(self.set_move(id.parse()?, decode(change)?)),
             HostEntry::PREFIX => {
-                let before = set(&mut self.hosts, change)?.map(Box::new);
                 let name: HostName = id.parse()?;
+                let before = self.hosts.set(name.clone(), decode(change)?);
+                let before = before.map(|it| Box::new(it.value));
                 let rack = self.hosts.get(&name).map(|it| &it.registration.rack);
                 if self.index.hosts.rack_of(&name) != rack.map(String::as_str) {
                     self.index.hosts.set(&name, rack);
@@ -289,7 +290,7 @@ impl Catalog {
                 set(&mut self.lost_standbys, change)?;
             }
             HighWaterMarksEntry::PREFIX => {
-                set(&mut self.stored_high_water_marks, change)?;
+                (self.stored_high_water_marks).set(id.parse()?, decode(change)?);
             }
             RequestEntry::PREFIX => {
                 let id = id.parse()?;

@@ -3,6 +3,8 @@
 //! If each report's handler did that itself, a burst of reports would have every thread wait for its turn, and would
 //! leave none to renew the leader's lease.
 
+use std::time::Duration;
+
 use tidewater_api::agent::{Receipt, Report};
 use tidewater_cluster::State;
 use tidewater_cluster::store::HostEntry;
@@ -10,6 +12,7 @@ use tidewater_ownership::HostName;
 use tidewater_policy::facts::proofs;
 use tidewater_policy::reconciler::wakeups;
 use tidewater_policy::{capacity, reminders, roll_call};
+use tokio::time::sleep;
 
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
@@ -18,6 +21,8 @@ use crate::live_state::lengthy;
 /// In a larger fleet, hosts whose standbys keep up report once a second, and not two or four times. That adds up to
 /// three quarters of a second to the lag that is shown (`journal/small-reports.md`).
 const HOSTS_REPORTING_OFTEN_MAX: usize = 500;
+/// Such a fleet's reports are applied this long apart, so that each does not wake a thread whose caches are cold.
+const GATHER_TIME: Duration = Duration::from_millis(2);
 
 /// Runs for as long as the controller does.
 pub(super) async fn run(controller: &Controller) {
@@ -25,6 +30,9 @@ pub(super) async fn run(controller: &Controller) {
         controller.inbox.arrived.notified().await;
         let count = controller.inbox.waiting.lock().len();
         lengthy(count, || receive_all(controller));
+        if controller.read(|it| it.catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX) {
+            sleep(GATHER_TIME).await;
+        }
     }
 }
 
