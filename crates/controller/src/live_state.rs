@@ -11,7 +11,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{RwLock, RwLockWriteGuard};
 use tidewater_cluster::State;
 use tidewater_cluster::turns::ITEMS_PER_TURN;
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -22,26 +22,26 @@ const TURN: Duration = Duration::from_micros(300);
 
 /// See the module's documentation.
 #[derive(Debug)]
-pub(crate) struct LiveState(Mutex<Arc<State>>);
+pub(crate) struct LiveState(RwLock<Arc<State>>);
 
 /// The right to change the state. Whoever is woken meanwhile gets a view that has the change.
 pub(crate) struct Writer<'a> {
-    state: MutexGuard<'a, Arc<State>>,
+    state: RwLockWriteGuard<'a, Arc<State>>,
     since: Instant,
 }
 
 impl LiveState {
     pub(crate) fn new(state: State) -> Self {
-        Self(Mutex::new(Arc::new(state)))
+        Self(RwLock::new(Arc::new(state)))
     }
 
     pub(crate) fn view(&self) -> Arc<State> {
-        Arc::clone(&self.0.lock())
+        Arc::clone(&self.0.read())
     }
 
     pub(crate) fn write(&self) -> Writer<'_> {
         Writer {
-            state: self.0.lock(),
+            state: self.0.write(),
             since: Instant::now(),
         }
     }
@@ -51,7 +51,7 @@ impl Writer<'_> {
     /// Lets in whoever is waiting, once this writer has had its [`TURN`]. A writer with many changes to make calls this between them.
     pub(crate) fn take_turns(&mut self) {
         if self.since.elapsed() >= TURN {
-            MutexGuard::bump(&mut self.state);
+            RwLockWriteGuard::bump(&mut self.state);
             self.since = Instant::now();
         }
     }
