@@ -136,3 +136,72 @@ pub fn interval(report: &Report, is_fleet_large: bool) -> Duration {
         QUIET_INTERVAL
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn report(number: u64, cluster_version: Version) -> Report {
+        let at = json!({"epoch": 1, "sequence": 1});
+        let copy = |id: u64| {
+            json!({"disk": uuid::Uuid::nil(), "name": "db", "copy": CopyId(id), "size_bytes": 1, "state": "Serving",
+            "epochs": tidewater_ownership::DurableEpochs::default(), "durable": at, "furthest": at,
+            "notes": tidewater_ownership::ReplicaNotes::default(), "open_id": 1, "allocated_bytes": 0,
+            "write_bytes_per_second": 0, "writes_per_second": 0, "flushes_per_second": 0, "bytes_received": 0})
+        };
+        let registration = json!({"rack": "r", "peer_address": "a:1", "nbd_address": "a:2", "data_directory": "/data"});
+        let report = json!({"registration": registration, "protocol_version": 12, "incarnation": 0, "number": number,
+            "standing": {"cluster_version": cluster_version, "tenure": 0, "proof": 0},
+            "seen": {"generation": 0, "revision": 0}, "guests": {}, "sockets": {}, "capacity_bytes": 1, "free_bytes": 1,
+            "forwarded_bytes_per_second": 0, "copies": Vec::from_iter((0..4).map(copy)), "moves": [], "standbys": [],
+            "host_tasks": []});
+        serde_json::from_value(report).unwrap()
+    }
+
+    /// Changes the copies at random, and checks after each report that the leader has them exactly. Returns how many
+    /// rows of figures were sent.
+    fn follow(cluster_version: Version) -> usize {
+        let (mut abridger, mut random) = (Abridger::default(), fastrand::Rng::with_seed(1));
+        let (mut copies, mut known, mut rows) = (report(0, cluster_version).copies, Vec::new(), 0);
+        for number in 1..2000 {
+            for copy in &mut copies {
+                match random.u8(..12) {
+                    0 => copy.durable.sequence.0 += 1,
+                    1 => copy.furthest.sequence.0 += 1,
+                    2 => copy.durable.epoch = copy.durable.epoch.next(),
+                    3 => copy.allocated_bytes += 1,
+                    4 => copy.writes_per_second = random.u64(..3),
+                    5 => copy.point_taken_at = random.u64(..4).checked_sub(1),
+                    6 => copy.common_point_taken_at = random.u64(..4).checked_sub(1),
+                    7 => copy.open_id += 1,
+                    _ => {}
+                }
+            }
+            let mut sent = Report {
+                copies: copies.clone(),
+                ..report(number, cluster_version)
+            };
+            abridger.abridge(&mut sent);
+            if sent.changed_since.is_none() {
+                known.clone_from(&sent.copies);
+            }
+            for copy in &mut known {
+                let listed = sent.copies.iter().find(|it| it.copy == copy.copy);
+                listed.inspect(|listed| copy.clone_from(listed));
+                let figures = sent.figures.iter().find(|it| it.0 == copy.copy);
+                figures.inspect(|figures| figures.apply_to(copy));
+            }
+            assert_eq!(known, copies, "after report {number}");
+            rows += sent.figures.len();
+        }
+        rows
+    }
+
+    #[test]
+    fn abridged_reports_lose_nothing_and_have_figures_only_for_a_leader_that_reads_them() {
+        assert!(follow(Version::FIGURES) > 1000);
+        assert_eq!(follow(Version::FIRST), 0);
+    }
+}

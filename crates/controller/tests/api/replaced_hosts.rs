@@ -5,7 +5,7 @@ use tidewater_api::{Client, ClientError, ProblemKind};
 use tidewater_ownership::Change;
 
 use crate::agent::Agent;
-use crate::cluster::{Cluster, name, until};
+use crate::cluster::{Cluster, Kind, name, patiently, until};
 
 on_both_registries!(
     a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk,
@@ -473,4 +473,29 @@ async fn a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced(
 
     old.start();
     expect_superseded(&old).await;
+}
+
+#[tokio::test]
+async fn of_agents_that_join_under_one_name_at_once_only_one_gets_it() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let start = |number| {
+            let mut agent = Agent::new("twin", "a", cluster.new_client(&cluster.security));
+            agent.registration.peer_address = format!("twin-{number}:7001");
+            agent.start();
+            agent
+        };
+        let agents = Vec::from_iter((0..4).map(start));
+
+        let winner = until(async || {
+            let accepted = agents.iter().filter(|it| it.state.lock().refusal.is_none());
+            let [winner] = Vec::from_iter(accepted).try_into().ok()?;
+            Some(winner)
+        });
+
+        let address = &winner.await.registration.peer_address;
+        let stored = crate::events::stored(&cluster, "host/twin").await;
+        assert!(stored.contains(address), "{stored}");
+    })
+    .await;
 }
