@@ -66,6 +66,7 @@ mod migration_scripts;
 mod missing_drives;
 mod monitoring;
 mod moves;
+mod old_blocks;
 mod old_disks;
 mod package;
 mod pasts;
