@@ -43,7 +43,7 @@ mod volume;
 
 use tidewater_storage::{data_hash, error, units, write_op};
 
-pub use checksums::{CHECKSUM_FILES, Checksums, sums_of};
+pub use checksums::{CHECKSUM_FILES, Checksums, StoredSums, sums_of};
 pub use differences::DifferencesFile;
 pub use drive_queue::{
     CopyQueue, DriveGuest, DriveQueue, DriveUsage, GuestRequest, GuestUsage, LaneQueue, SlowRoom,
@@ -57,7 +57,7 @@ pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, Replica, StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
+    CommonPoint, Inspection, Replica, StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
 };
 pub use salvage::{LentSalvage, Salvage};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint, STATE_FILE};

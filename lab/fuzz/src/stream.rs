@@ -103,7 +103,7 @@ fn payload(message: &Message, shortfall: u8) -> Bytes {
         match content {
             Content::Data | Content::Compressed(_) | Content::Zstd(_) => length,
             Content::Hashes => length.div_ceil(BLOCK_BYTES) * 16,
-            Content::Zeroes | Content::ExpectZeroes => 0,
+            Content::Zeroes | Content::ExpectZeroes | Content::Sums(_) => 0,
         }
     };
     let bytes: u64 = spans.iter().take(8).map(bytes_of).sum();

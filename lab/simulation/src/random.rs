@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_mirror::VerifyMode;
 use tidewater_ownership::{DiskId, Position};
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
 use tidewater_volume::{BLOCK_BYTES, BlockRange};
@@ -422,8 +423,13 @@ impl World {
             }
             Action::Verify => {
                 let unreadable = self.disk(Some(peer)).unreadable_blocks("spill".as_ref());
+                // The choice draws no number, so that the seeds of known histories keep their meaning.
+                let mode = match self.registry.record().version % 2 {
+                    0 if crate::drives::has_checksums() => VerifyMode::Audit,
+                    _ => VerifyMode::Repair,
+                };
                 self.always(peer, |stream| {
-                    stream.is_verifying = true;
+                    stream.verifying.get_or_insert(mode);
                     stream.unreadable_blocks = stream.unreadable_blocks.max(unreadable);
                 });
                 self.verify(peer);

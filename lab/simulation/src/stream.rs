@@ -9,10 +9,10 @@ use std::time::Instant;
 
 use tidewater_mirror::{
     Content, Cutover, Error, Frame, Inbound, Item, Message, OtherCopies, Outbound, Reply,
-    SendAllowance, Step, StepReader,
+    SendAllowance, Step, StepReader, VerifyMode,
 };
 use tidewater_ownership::{Epoch, MoveId, MoveStats, Position};
-use tidewater_volume::{ByteRange, Checkpoint, CopyBatch, Runs, Volume};
+use tidewater_volume::{ByteRange, Checkpoint, CopyBatch, CopyQueue, Inspection, Runs, Volume};
 
 use crate::lanes::Lanes;
 
@@ -73,7 +73,10 @@ pub(crate) struct Stream {
     /// real stream's status can be out of date in this way, and the stream must then decline to
     /// send the cutover.
     pub has_stale_status: bool,
-    pub is_verifying: bool,
+    /// The mode of the verification that is wanted or under way.
+    pub verifying: Option<VerifyMode>,
+    /// The inspection that the receiver is carrying out, with its id.
+    inspection: Option<(u64, Arc<Inspection>)>,
     /// How many bad sectors the replica's spill had when the verification began. Each may count as a block that differs.
     pub unreadable_blocks: u64,
     /// A step of the verification that waits to be read.
@@ -110,7 +113,8 @@ impl Stream {
             preparing: None,
             awaiting_response: None,
             has_stale_status: fastrand::bool(),
-            is_verifying: false,
+            verifying: None,
+            inspection: None,
             unreadable_blocks: 0,
             unhashed: None,
             copied: Vec::new(),
@@ -279,6 +283,7 @@ impl Stream {
                     self.save()?;
                 }
             }
+            Step::Inspect(inspection) => self.inspection = inspection,
             Step::Prepare(from) => call = Some(ReceiverCall::Prepare(from)),
             Step::Cutover(cutover) => {
                 let from = cutover.checkpoint.position.epoch;
@@ -293,6 +298,17 @@ impl Stream {
         self.replies
             .push_back(Reply::Applied { differing, durable });
         Ok(call)
+    }
+
+    /// Lets the receiver read the next slice of its inspection, if it has one.
+    pub(crate) fn inspect(&mut self) {
+        if let Some((id, inspection)) = self.inspection.take() {
+            inspection.read_slice(1, &CopyQueue::default());
+            match inspection.result() {
+                Some(doubtful) => self.replies.push_back(Reply::Inspected { id, doubtful }),
+                None => self.inspection = Some((id, inspection)),
+            }
+        }
     }
 
     /// Lets the receiver make its pending checkpoint durable.
@@ -321,6 +337,10 @@ impl Stream {
                     self.reported_position = durable;
                     self.outbound.saved(checkpoint);
                     self.saved_checkpoint = Some(checkpoint);
+                }
+                Reply::Inspected { id, doubtful } => {
+                    let taken = self.outbound.inspected(id, &doubtful);
+                    taken.expect("an honest reply is taken");
                 }
                 other => unreachable!("{other:?} is never queued"),
             }

@@ -113,13 +113,7 @@ async fn audit(
     is_hurried: bool,
 ) -> Result<Verified, HostTaskError> {
     let owner = owner(host, disk)?;
-    let called_off = async {
-        tokio::select! {
-            () = withdrawal(host, id) => {}
-            () = owner.until_writes_hang(), if is_hurried => {}
-        }
-    };
-    Ok(copy::verify(&owner, VerifyMode::Count, called_off).await?)
+    Ok(copy::audit_standby(&owner, is_hurried, withdrawal(host, id)).await?)
 }
 
 async fn scrub(

@@ -12,6 +12,7 @@
 //! 3. [`task`], whose state nothing else can see.
 
 mod attachments;
+mod audit;
 mod backups;
 mod change_records;
 mod checksums;
@@ -43,6 +44,7 @@ mod unchecked;
 mod verify;
 mod watchdog;
 
+pub(crate) use audit::audit_standby;
 pub(crate) use backups::{BackupError, begin_backup, export_for_owner, take_change_record};
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::{take_lane, take_stream};

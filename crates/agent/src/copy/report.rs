@@ -305,7 +305,7 @@ impl LocalCopy {
     /// what the running stream is stuck on.
     fn stream_error(&self, peer: CopyId, stats: &MirrorStats, status: Status) -> Option<String> {
         let trouble = if stats.is_sync_overdue {
-            Some("the replica's drive has not finished a sync, and may have hung")
+            Some("the replica's drive has not finished a sync or a read, and may have hung")
         } else if stats.is_limping {
             Some(StandbyReport::LIMPS)
         } else if stats.cannot_converge {

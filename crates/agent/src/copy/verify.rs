@@ -1,4 +1,4 @@
-//! Compares an owner with each of its replicas, for `tidewater disk verify`, for scrubbing, and before a promotion.
+//! Compares an owner with each of its replicas, for `tidewater disk verify`, for scrubbing, and after an audit has failed.
 //! An owner that has none is read, so that its blocks meet their checksums.
 
 use std::io;
@@ -23,10 +23,6 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a verification waits for the blocks that it has left out, before it calls itself incomplete. It is a judgement.
 const LEFT_OUT_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// An operator's promotion does not wait for a comparison with an owner whose drive has kept a write waiting this long.
-/// A drive is reported as hung only much later. It is a judgement.
-const HUNG_AFTER: Duration = Duration::from_secs(2);
 
 /// Why the copies of a disk could not be compared. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
@@ -62,9 +58,18 @@ pub(crate) async fn verify(
     mode: VerifyMode,
     called_off: impl Future<Output = ()>,
 ) -> Result<Verified, VerifyError> {
+    counted(copy, verify_replicas(copy, mode), called_off).await
+}
+
+/// Runs a verification, which counts as under way until it ends or `called_off` is ready.
+pub(super) async fn counted(
+    copy: &LocalCopy,
+    work: impl Future<Output = Result<Verified, VerifyError>>,
+    called_off: impl Future<Output = ()>,
+) -> Result<Verified, VerifyError> {
     copy.verifications.send_modify(|count| *count += 1);
     let verified = tokio::select! {
-        verified = verify_replicas(copy, mode) => verified,
+        verified = work => verified,
         () = called_off => {
             store_differences(copy).await;
             Err(VerifyError::CalledOff)
@@ -74,7 +79,10 @@ pub(crate) async fn verify(
     verified
 }
 
-async fn verify_replicas(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified, VerifyError> {
+pub(super) async fn verify_replicas(
+    copy: &LocalCopy,
+    mode: VerifyMode,
+) -> Result<Verified, VerifyError> {
     let record = copy
         .record_cache
         .record()
@@ -350,22 +358,15 @@ async fn settle(copy: &LocalCopy, replica: &CopyLocation) -> Result<(), VerifyEr
     }
 }
 
-fn report(replica: &CopyLocation, comparison: tidewater_mirror::Comparison) -> Comparison {
+pub(super) fn report(
+    replica: &CopyLocation,
+    comparison: tidewater_mirror::Comparison,
+) -> Comparison {
     Comparison {
         host: replica.host.clone(),
         copy: replica.copy,
         bytes_compared: comparison.bytes_compared,
         bytes_different: comparison.bytes_different,
         is_incomplete: false,
-    }
-}
-
-impl LocalCopy {
-    /// Waits until this owner's drive has kept a staged write waiting for [`HUNG_AFTER`]. No comparison advances meanwhile.
-    pub(crate) async fn until_writes_hang(&self) {
-        let waited = || Some(self.volume.tracker()?.applied_until().elapsed());
-        while let Some(left) = HUNG_AFTER.checked_sub(waited().unwrap_or_default()) {
-            sleep(left).await;
-        }
     }
 }

@@ -118,7 +118,7 @@ fn plain_payload_bytes(Span { bytes, content }: &Span) -> usize {
     let payload_bytes = match content {
         Content::Data | Content::Compressed(_) | Content::Zstd(_) => length,
         Content::Hashes => length.div_ceil(BLOCK_BYTES) * HASH_BYTES as u64,
-        Content::Zeroes | Content::ExpectZeroes => 0,
+        Content::Zeroes | Content::ExpectZeroes | Content::Sums(_) => 0,
     };
     usize::try_from(payload_bytes).unwrap_or(usize::MAX)
 }

@@ -121,6 +121,16 @@ pub enum Message {
     Backlogs(Vec<(CopyId, PackedBlocks)>),
     /// Asks a standby to make its durable recovery points durable in its image, so that a cutover need not.
     Fold,
+    /// Asks the receiver to read all of its image beside the stream, and then to send [`Reply::Inspected`]. It ends any
+    /// earlier inspection.
+    Inspect {
+        /// Names the inspection in the replies.
+        id: u64,
+        /// Whether what the receiver has read for an inspection that an earlier stream left unfinished may count.
+        resumes: bool,
+    },
+    /// Ends the inspection, whose result is no longer wanted.
+    EndInspection,
 }
 
 impl Message {
@@ -142,7 +152,9 @@ impl Message {
             | Self::Cut(_)
             | Self::Tail { .. }
             | Self::Sync
-            | Self::Fold => false,
+            | Self::Fold
+            | Self::Inspect { .. }
+            | Self::EndInspection => false,
         }
     }
 
@@ -164,7 +176,10 @@ pub struct Span {
 impl Span {
     /// Whether the range is to be compared, and not written.
     pub(crate) fn compares(&self) -> bool {
-        matches!(self.content, Content::Hashes | Content::ExpectZeroes)
+        matches!(
+            self.content,
+            Content::Hashes | Content::ExpectZeroes | Content::Sums(_)
+        )
     }
 
     pub(crate) fn expect_within(&self, size_bytes: u64) -> Result<(), ProtocolError> {
@@ -213,6 +228,9 @@ pub enum Content {
     Compressed(u64),
     /// The payload holds the data to write, compressed to this many bytes with zstd.
     Zstd(u64),
+    /// The receiver reports the whole range unless the checksums that it has stored for it have this digest. It neither
+    /// reads nor writes its image. There is no payload.
+    Sums(u64),
 }
 
 /// The last message of a handoff. It means that the source has closed its gate, and that every
@@ -268,6 +286,20 @@ pub enum Reply {
     Unreadable(Runs),
     /// Like [`Reply::Busy`], but the receiver has read more of a frame's blocks since.
     Comparing,
+    /// The receiver's drive is getting on with an inspection.
+    Inspecting {
+        /// As in [`Message::Inspect`].
+        id: u64,
+        /// An estimate of the data that has yet to be read.
+        bytes_left: u64,
+    },
+    /// The receiver has read all of its image.
+    Inspected {
+        /// As in [`Message::Inspect`].
+        id: u64,
+        /// The blocks that did not fit their checksums, or could not be read.
+        doubtful: Runs,
+    },
 }
 
 /// A message and its payload.
@@ -328,6 +360,10 @@ impl Blocks {
 
     pub(crate) fn expect_zeroes(&mut self, bytes: ByteRange) {
         self.push_span(bytes, Content::ExpectZeroes, Bytes::new());
+    }
+
+    pub(crate) fn expect_sums(&mut self, bytes: ByteRange, digest: u64) {
+        self.push_span(bytes, Content::Sums(digest), Bytes::new());
     }
 
     /// Returns the comparisons as a frame of the repair `id`.

@@ -7,8 +7,8 @@
 use std::io;
 
 use tidewater_volume::{
-    BLOCK_BYTES, BlockRange, ByteRange, Replica, Runs, Volume, WriteOp, is_mismatch, is_unreadable,
-    pieces,
+    BLOCK_BYTES, BlockRange, ByteRange, Replica, Runs, StoredSums, Volume, WriteOp, is_mismatch,
+    is_unreadable, pieces,
 };
 
 use crate::protocol::message::{HASH_BYTES, Key, hashes};
@@ -54,6 +54,27 @@ pub(crate) fn by_hash(
         }
     }
     Ok(())
+}
+
+/// Returns the runs among `spans` whose stored checksums are not known to have their digests. They must be in order.
+pub(crate) fn by_sums(replica: &Replica, spans: &[(ByteRange, u64)]) -> io::Result<Runs> {
+    let (mut differing, mut sums) = (Runs::new(), StoredSums::default());
+    let Some(((first, _), (last, _))) = spans.first().zip(spans.last()) else {
+        return Ok(differing);
+    };
+    // The checksums are those of the image, which lacks what a catch-up has staged.
+    let is_catching_up = replica.first_staged_in(first.start..last.end)?.is_some();
+    for (bytes, digest) in spans {
+        let blocks = BlockRange::covering(bytes.clone());
+        if blocks.end > sums.end() {
+            sums = replica.stored_sums(BlockRange::covering(bytes.start..last.end))?;
+        }
+        let is_staged = is_catching_up && replica.first_staged_in(bytes.clone())?.is_some();
+        if is_staged || sums.digest(blocks) != Some(*digest) {
+            add(&mut differing, blocks);
+        }
+    }
+    Ok(differing)
 }
 
 /// Adds to `differing` the blocks of `bytes` that are not zeroes. `drain` must empty that list. It is called before

@@ -1,7 +1,7 @@
 //! Runs an [`Inbound`] on a connection.
 //!
-//! Five loops share one thread: one reads frames, one applies them, one saves checkpoints, one syncs a
-//! standby's image, and one advances the common point of a VM's standbys. The thread belongs to this
+//! Several loops share one thread: one reads frames, one applies them, one saves checkpoints, one syncs a
+//! standby's image, one inspects the image, and one advances the common point of a VM's standbys. The thread belongs to this
 //! stream, so short disk operations block it directly, and longer ones move to other threads.
 //!
 //! The constants are judgements, and were not tuned by measurement.
@@ -17,7 +17,9 @@ use futures_util::FutureExt;
 use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_version::Version;
-use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, StandbyGroup, Volume, crash, unblock};
+use tidewater_volume::{
+    Buffer, Checkpoint, CopyQueue, Inspection, Runs, StandbyGroup, Volume, crash, unblock,
+};
 use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
 use tokio::sync::{Mutex, Notify, mpsc, watch};
 
@@ -29,6 +31,7 @@ use crate::protocol::message::{Content, CutoverMessage, Message, Reply};
 use crate::protocol::wire::FrameWriter;
 use crate::receiver::decompressor::{Arrival, Decompressor};
 use crate::receiver::inbound::{Inbound, Step};
+use crate::receiver::inspector::inspect;
 use crate::receiver::intake::{Intake, PendingArrival, SILENCE_TIMEOUT};
 use crate::receiver::lanes::{LaneTable, Lanes};
 use crate::receiver::order::Order;
@@ -141,6 +144,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         ordered_work: Arc::default(),
         cut_arrived: Notify::new(),
         hello_sent: Notify::new(),
+        inspection: watch::Sender::new(None),
     };
     let (arrive, arrivals) = mpsc::unbounded_channel();
     let intake = Intake {
@@ -160,6 +164,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         Err(error) = receiver.keep_retiring(to_retire) => Err(error),
         Err(error) = receiver.keep_advancing(target, &retire) => Err(error),
         Err(error) = receiver.keep_asking() => Err(error),
+        Err(error) = receiver.keep_inspecting(target) => Err(error),
         cutover = receiver.apply_frames(arrivals, target, &unsaved, &retire) => cutover.map(Some),
         never = intake.run(reader, target) => match never {},
     };
@@ -198,6 +203,8 @@ struct Receiver<'a, W> {
     /// Notified when a recovery point has followed a cut.
     cut_arrived: Notify,
     hello_sent: Notify,
+    /// The inspection that the sender wants, with its id.
+    inspection: watch::Sender<Option<(u64, Arc<Inspection>)>>,
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
@@ -306,6 +313,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 | Message::Prepare(_)
                 | Message::Backlogs(_)
                 | Message::Fold
+                | Message::Inspect { .. }
+                | Message::EndInspection
                 | Message::Cutover(_) => false,
             };
             let apply =
@@ -323,6 +332,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 Step::Save(checkpoint) => {
                     unsaved.send_replace(Some(checkpoint));
                 }
+                Step::Inspect(inspection) => drop(self.inspection.send_replace(inspection)),
                 Step::Prepare(epoch) => target.prepare(epoch).await?,
                 Step::Cutover(mut cutover) => {
                     let micros = u64::try_from(arrived.elapsed().as_micros()).unwrap_or(0);
@@ -512,6 +522,33 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 Err(error) => tracing::warn!(%error, "cannot advance the VM's common point"),
             }
             retire.send_replace(());
+        }
+    }
+
+    /// Carries out each inspection, until the sender wants another or none.
+    async fn keep_inspecting(&self, target: &impl HandoffTarget) -> io::Result<Infallible> {
+        let mut wanted = self.inspection.subscribe();
+        // A reply that was cut short would garble the stream, so they are sent here.
+        let (replies, mut unsent) = mpsc::unbounded_channel();
+        loop {
+            let inspection = wanted.borrow_and_update().clone();
+            let inspecting = async {
+                if let Some((id, inspection)) = inspection {
+                    inspect(id, &inspection, &target.drive(), |it| {
+                        drop(replies.send(it))
+                    })
+                    .await;
+                }
+                std::future::pending::<Infallible>().await
+            };
+            let mut inspecting = pin!(inspecting);
+            loop {
+                tokio::select! {
+                    _ = wanted.changed() => break,
+                    Some(reply) = unsent.recv() => self.reply(reply).await?,
+                    never = &mut inspecting => match never {},
+                }
+            }
         }
     }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_ownership::{BACKUPS_MAX, CopyId, Epoch, UNIT_DISKS_MAX};
 use tidewater_volume::{
-    BLOCK_BYTES, COUNT_MAX, Checkpoint, CopyQueue, PackedBlocks, ReceivedAhead, ResumeState, Runs,
-    Volume, WriteOp, block_count, crash,
+    BLOCK_BYTES, COUNT_MAX, Checkpoint, CopyQueue, Inspection, PackedBlocks, ReceivedAhead,
+    ResumeState, Runs, Volume, WriteOp, block_count, crash,
 };
 
 use crate::protocol::compression::decompress_frame;
@@ -43,6 +43,8 @@ pub enum Step {
     Save(Checkpoint),
     /// Get ready to ask for the epoch after this one, and then acknowledge the frame.
     Prepare(Epoch),
+    /// End any inspection, carry out this one if there is one, and acknowledge the frame at once.
+    Inspect(Option<(u64, Arc<Inspection>)>),
     /// Every write of the source is durable here, and the copy can serve. Ask for the next epoch.
     Cutover(Box<CutoverMessage>),
 }
@@ -399,6 +401,10 @@ impl Inbound {
             }
             Message::Backlogs(parts) => self.apply_backlogs(parts)?,
             Message::Fold => replica.fold_all()?,
+            Message::Inspect { id, resumes } => {
+                return Ok(Step::Inspect(Some((id, replica.inspect(resumes)))));
+            }
+            Message::EndInspection => return Ok(Step::Inspect(None)),
             Message::Cutover(cutover)
                 if cutover.frames == frames_before && cutover.checkpoint.lineage == lineage =>
             {
@@ -447,6 +453,22 @@ impl Inbound {
         std::mem::take(&mut self.ahead).complete(&self.volume, &cutover.standbys)
     }
 
+    /// Applies a frame that has only digests of checksums, in the order of their blocks. Nothing is sent for the blocks that this
+    /// returns, so they need not be kept.
+    fn compare_sums(&self, spans: &[Span]) -> io::Result<Runs> {
+        let mut end = 0;
+        let with_digest = |span: &Span| {
+            span.expect_within(self.volume.size_bytes())?;
+            let is_in_order = std::mem::replace(&mut end, span.bytes.end) <= span.bytes.start;
+            match span.content {
+                Content::Sums(digest) if is_in_order => Ok((span.bytes.clone(), digest)),
+                _ => Err(ProtocolError::InvalidComparison),
+            }
+        };
+        let spans: Vec<_> = spans.iter().map(with_digest).collect::<Result<_, _>>()?;
+        compare::by_sums(self.volume.replica(), &spans)
+    }
+
     /// Applies one frame, and returns the blocks that differ. Its last writes may stay in
     /// `pending`. The sender may be the damaged one, so those blocks are kept before anything overwrites them.
     fn apply_spans(
@@ -472,6 +494,13 @@ impl Inbound {
         if spans.iter().any(Span::compares) {
             self.volume.image().check_length()?;
         }
+        if spans
+            .iter()
+            .any(|it| matches!(it.content, Content::Sums(_)))
+        {
+            pending.write(self)?;
+            return self.compare_sums(spans);
+        }
         for span in spans {
             span.expect_within(self.volume.size_bytes())?;
             if let Some(write) = span.take_write(&mut payload)? {
@@ -486,6 +515,7 @@ impl Inbound {
                 Content::Data | Content::Zeroes | Content::Compressed(_) | Content::Zstd(_) => {
                     unreachable!("the caller has decompressed the writes")
                 }
+                Content::Sums(_) => unreachable!("such a frame was dealt with above"),
                 Content::Hashes => {
                     compared_bytes += length;
                     if compared_bytes > COMPARED_BYTES_MAX || !offset.is_multiple_of(BLOCK_BYTES) {

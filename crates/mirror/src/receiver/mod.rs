@@ -9,6 +9,7 @@ mod compare;
 mod decompressor;
 pub(crate) mod driver;
 pub(crate) mod inbound;
+mod inspector;
 mod intake;
 pub(crate) mod lanes;
 pub(crate) mod order;

@@ -94,9 +94,15 @@ pub struct MirrorStats {
     pub is_waiting: bool,
     /// When the peer last showed that it works. At first it is when the mirror was created.
     pub heard_at: Instant,
-    /// Whether a move's destination has been saving one checkpoint for so long that its drive may have hung. Its
-    /// other replies then do not show that it works.
+    /// Whether a move's destination has been saving one checkpoint, or any peer reading one part of its image, for so long
+    /// that its drive may have hung. Its other replies then do not show that it works.
     pub is_sync_overdue: bool,
+    /// Whether the peer began with an image whose blocks were not all sent.
+    pub has_old_image: bool,
+    /// When a pass over all of the peer's blocks last ended, in which each was sent or was found to be sound.
+    pub checked_at: Option<Instant>,
+    /// Whether a first pass that began at the first block has yet to end.
+    pub(crate) is_in_first_pass: bool,
     /// Whether a move's destination has been taking its frames very slowly.
     pub is_destination_slow: bool,
     /// Whether it is too slow for the guest to be held to its pace, so that the move cannot end.
@@ -223,6 +229,9 @@ impl Mirror {
             is_waiting: false,
             heard_at: Instant::now(),
             is_sync_overdue: false,
+            has_old_image: false,
+            checked_at: None,
+            is_in_first_pass: false,
             is_destination_slow: false,
             cannot_converge: false,
             is_limping: false,

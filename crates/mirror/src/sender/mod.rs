@@ -12,6 +12,7 @@
 //! a slow device does not delay the guest's mirrored writes. Those threads also run the
 //! [`compressor`].
 
+mod audit;
 pub(crate) mod compressor;
 pub(crate) mod cutover;
 pub(crate) mod cutter;

@@ -10,17 +10,19 @@
 //! block that is not left out must be equal on both ends. A block that this copy cannot read is
 //! left out too, and is counted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_ownership::Sequence;
 use tidewater_volume::{
-    BLOCK_BYTES, Backlog, BlockRange, BlockSet, PeerTracker, Runs, Volume, WriteOp, crash,
+    BLOCK_BYTES, Backlog, BlockRange, BlockSet, PeerTracker, Runs, StoredSums, Volume, WriteOp,
+    block_count, crash,
 };
 
 use crate::protocol::message::{Blocks, HASH_BYTES, Key, hashes};
+use crate::sender::audit::{Audit, AwaitedInspection};
 
 /// The blocks of data in one step, which make 1 MiB. The peer applies nothing else while it reads
 /// them, and this much takes an SSD about a millisecond.
@@ -53,6 +55,9 @@ pub enum VerifyMode {
         /// The block at which to begin.
         from: u64,
     },
+    /// It goes by stored checksums wherever it can, and has the peer read itself. It stops at the first block that differs or that
+    /// either copy cannot read, and that is no finding: only a verification in another mode can say what is wrong.
+    Audit,
 }
 
 /// The result of a verification.
@@ -66,6 +71,18 @@ pub struct Comparison {
     pub bytes_unreadable: u64,
     /// The first block that was not reached. It is the disk's number of blocks if all were.
     pub end_block: u64,
+}
+
+impl Comparison {
+    /// Whether this result of a verification in `mode` shows that the peer is fit to take over a disk of `size_bytes`.
+    pub fn vouches_for_peer(&self, mode: VerifyMode, size_bytes: u64) -> bool {
+        let is_complete = match mode {
+            VerifyMode::Count | VerifyMode::Repair => true,
+            VerifyMode::Audit => self.bytes_unreadable == 0,
+            VerifyMode::Scrub { .. } => false,
+        };
+        is_complete && self.bytes_different == 0 && self.end_block >= block_count(size_bytes)
+    }
 }
 
 /// What the caller of [`crate::Outbound::verify`] must do next.
@@ -88,6 +105,8 @@ pub struct StepReader {
     /// The step covers as much of the start of this range as its limits allow.
     blocks: BlockRange,
     data_end: u64,
+    /// Whether the step looks up checksums, and reads no data.
+    is_by_sums: bool,
 }
 
 /// What a [`StepReader`] found in the image.
@@ -95,6 +114,8 @@ pub struct StepReader {
 pub struct HashedStep {
     /// Adjacent runs of blocks, in order. A hole has no contents.
     spans: Vec<(BlockRange, Option<Contents>)>,
+    /// What a step of an audit has in place of those.
+    sums: Option<StoredSums>,
     /// The blocks that are bad sectors. Their contents mean nothing.
     unreadable: BlockSet,
     key: Key,
@@ -120,15 +141,16 @@ pub(crate) struct Verification {
     pub mode: VerifyMode,
     /// The Unix time at which the verification began, in milliseconds. It only names a repair's files.
     pub began_at: u64,
-    /// The blocks that no frame has covered yet.
+    /// The blocks that no frame has covered yet. In an audit, they are the next run to be compared by hash.
     remaining: BlockRange,
     /// How many more steps may be closed.
     steps_left: u64,
     /// The end of the extent of data that the last step stopped in. Finding it again can be slow.
     data_end: u64,
     step: Option<OpenStep>,
-    /// How many steps have been planned, and not yet acknowledged by the peer.
-    unacknowledged: usize,
+    /// For each step that has been planned and not yet acknowledged by the peer, whether it has only checksums.
+    unacknowledged: VecDeque<bool>,
+    pub audit: Option<Audit>,
     comparison: Comparison,
 }
 
@@ -155,7 +177,8 @@ impl StepReader {
         let size_bytes = image.size_bytes();
         let mut spans = Vec::new();
         let (first, mut unreadable) = (self.blocks.start, BlockSet::default());
-        let mut blocks_left = STEP_BLOCKS;
+        let sums = (self.is_by_sums.then(|| image.stored_sums(self.blocks))).transpose()?;
+        let mut blocks_left = if self.is_by_sums { 0 } else { STEP_BLOCKS };
         while !self.blocks.is_empty() && blocks_left > 0 && spans.len() < STEP_SPANS_MAX {
             let BlockRange { start, end } = self.blocks;
             if start < self.data_end {
@@ -186,6 +209,7 @@ impl StepReader {
         self.volume.unreadable().note(tried, &unreadable);
         Ok(HashedStep {
             spans,
+            sums,
             unreadable,
             key: self.key,
             data_end: self.data_end,
@@ -199,6 +223,7 @@ impl Verification {
     pub(crate) fn new(end: u64, mode: VerifyMode, began_at: u64) -> Self {
         let (start, steps_left) = match mode {
             VerifyMode::Count | VerifyMode::Repair => (0, u64::MAX),
+            VerifyMode::Audit => (end, u64::MAX),
             VerifyMode::Scrub { from } => (from, SCRUB_PART_STEPS),
         };
         Self {
@@ -208,34 +233,63 @@ impl Verification {
             steps_left,
             data_end: 0,
             step: None,
-            unacknowledged: 0,
+            unacknowledged: VecDeque::new(),
+            audit: None,
             comparison: Comparison::default(),
         }
     }
 
+    /// Like [`Verification::new`], for an audit whose `inspection` has been ordered.
+    pub(crate) fn audit(end: u64, inspection: AwaitedInspection) -> Self {
+        Self {
+            audit: Some(Audit::new(BlockRange::new(0, end), inspection)),
+            ..Self::new(end, VerifyMode::Audit, 0)
+        }
+    }
+
     pub(crate) fn unacknowledged(&self) -> usize {
-        self.unacknowledged
+        self.unacknowledged.len()
     }
 
     pub(crate) fn has_found_difference(&self) -> bool {
-        self.comparison.bytes_different > 0
+        self.comparison.bytes_different > 0 && self.audit.is_none()
+    }
+
+    /// Returns the peer's inspection, if that is still under way.
+    pub(crate) fn inspection(&self) -> Option<AwaitedInspection> {
+        self.audit.as_ref()?.inspection
+    }
+
+    /// Whether it has nothing to do until the peer has read itself.
+    pub(crate) fn only_awaits_inspection(&self) -> bool {
+        self.has_planned_all() && self.unacknowledged.is_empty() && self.inspection().is_some()
     }
 
     /// Returns the result, once every block has been covered and every step acknowledged.
     pub(crate) fn result(&self) -> Option<Comparison> {
-        (self.has_planned_all() && self.unacknowledged == 0).then_some(Comparison {
-            end_block: self.remaining.start,
+        let is_cut_short = self.steps_left == 0;
+        let end_block = match &self.audit {
+            Some(_) if is_cut_short => 0,
+            Some(audit) => audit.unaudited.end,
+            None => self.remaining.start,
+        };
+        let is_over = self.has_planned_all()
+            && self.unacknowledged.is_empty()
+            && (is_cut_short || self.inspection().is_none());
+        is_over.then_some(Comparison {
+            end_block,
             ..self.comparison
         })
     }
 
     /// Ends the verification after the step that is open. Its result then covers only a part of the disk.
     pub(crate) fn cut_short(&mut self) {
-        self.steps_left = u64::from(self.step.is_some());
+        self.steps_left = self.steps_left.min(u64::from(self.step.is_some()));
     }
 
     fn has_planned_all(&self) -> bool {
-        self.remaining.is_empty() || self.steps_left == 0
+        let has_more = self.audit.as_ref().is_some_and(Audit::has_blocks);
+        (self.remaining.is_empty() && !has_more) || self.steps_left == 0
     }
 
     /// Whether there are blocks left, and no step is open.
@@ -252,7 +306,14 @@ impl Verification {
         frames_before: u64,
     ) -> StepReader {
         assert!(self.step.is_none(), "only one step is open at a time");
-        let blocks = self.remaining;
+        let audit = self.audit.as_mut().filter(|_| self.remaining.is_empty());
+        let mut unaudited = None;
+        match audit.map(|audit| audit.take_doubtful().ok_or(audit.unaudited)) {
+            Some(Ok(doubtful)) => (self.remaining, self.data_end) = (doubtful, 0),
+            Some(Err(blocks)) => unaudited = Some(blocks),
+            None => {}
+        }
+        let blocks = unaudited.unwrap_or(self.remaining);
         self.step = Some(OpenStep {
             watched: blocks,
             changed: BlockSet::default(),
@@ -267,6 +328,7 @@ impl Verification {
             key,
             blocks,
             data_end,
+            is_by_sums: unaudited.is_some(),
         }
     }
 
@@ -350,6 +412,21 @@ impl Verification {
         } = self.step.take()?;
         let hashed = hashed?;
         self.steps_left -= 1;
+        if let Some((audit, sums)) = self.audit.as_mut().zip(hashed.sums) {
+            let first_sent = |blocks| {
+                let runs = changed.overlapping(blocks).next().into_iter();
+                (runs.chain(backlog.next_dirty(blocks))).min_by_key(|run| run.start)
+            };
+            let first_patched = |blocks: BlockRange| {
+                Some(BlockRange::single(
+                    *patches.range(blocks.numbers()).next()?.0,
+                ))
+            };
+            let (frame, bytes) =
+                audit.close_step(&sums, watched.end, size_bytes, first_sent, first_patched);
+            self.comparison.bytes_compared += bytes;
+            return self.await_reply(frame, true);
+        }
         let mut frame = Blocks::default();
         for (span, contents) in &hashed.spans {
             let end = span.end.min(watched.end);
@@ -413,22 +490,39 @@ impl Verification {
         } else {
             0
         };
-        self.unacknowledged += usize::from(frame.len() > 0);
-        (frame.len() > 0).then_some(frame)
+        self.stop_audit_at_flaw();
+        self.await_reply(frame, false)
+    }
+
+    fn await_reply(&mut self, frame: Blocks, is_by_sums: bool) -> Option<Blocks> {
+        let frame = Some(frame).filter(|frame| frame.len() > 0)?;
+        self.unacknowledged.push_back(is_by_sums);
+        Some(frame)
+    }
+
+    fn stop_audit_at_flaw(&mut self) {
+        let has_flaw = self.comparison.bytes_different > 0 || self.comparison.bytes_unreadable > 0;
+        if has_flaw && self.audit.is_some() {
+            self.cut_short();
+        }
     }
 
     /// Counts the peer's reply to the oldest step. The blocks that the peer calls `unreadable` are sent to it in any
-    /// case, so they count only as part of a repair.
+    /// case, so they count only as part of a repair or an audit.
     pub(crate) fn acknowledged(&mut self, differing: &Runs, unreadable: &Runs) {
-        assert!(self.unacknowledged > 0, "every acknowledged step was sent");
-        self.unacknowledged -= 1;
+        let is_by_sums = self.unacknowledged.pop_front();
+        let is_by_sums = is_by_sums.expect("every acknowledged step was sent");
+        if let Some(audit) = self.audit.as_mut().filter(|_| is_by_sums) {
+            return audit.doubt(differing);
+        }
         let mut differing = BlockSet::from_iter(differing.iter().copied());
-        if self.mode != VerifyMode::Repair {
+        if !matches!(self.mode, VerifyMode::Repair | VerifyMode::Audit) {
             unreadable.iter().for_each(|run| differing.remove(*run));
         }
         let blocks: u64 = differing.iter().map(|run| run.len()).sum();
         let different = &mut self.comparison.bytes_different;
         *different = different.saturating_add(blocks.saturating_mul(BLOCK_BYTES));
+        self.stop_audit_at_flaw();
     }
 }
 

@@ -1,7 +1,7 @@
-//! Admits a promotion once its standby has been compared with the owner.
+//! Admits a promotion once its standby has proved itself.
 //!
-//! A standby's blocks may have lain on its drive for months, and images have no checksums. So a move to the
-//! standby stays queued until the owner has compared the two. Its admission is all that is stored, and a
+//! A standby's blocks may have lain on its drive for months. So a move to the standby stays queued until the owner has
+//! audited it, or else has compared the two in full. Its admission is all that is stored, and a
 //! new leader has the comparison of a queued promotion made again. If the two differ, the record fails the
 //! move and keeps both. A promotion that may fail over cannot wait, and is never queued.
 //! `journal/bugs/finding-23-promotion-of-a-damaged-standby.md` has the reasons and the cost.

@@ -7,6 +7,7 @@
 //! [`pipelining`] runs the tracker's task. [`returns`] has replicas take over retired images,
 //! and [`backups`] takes backups.
 
+mod audits;
 mod backups;
 mod driver;
 mod handoff;
@@ -23,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
-use tidewater_mirror::{Error, ProtocolError, SendAllowance, VerifyAction, VerifyMode};
+use tidewater_mirror::{Error, ProtocolError, SendAllowance, VerifyAction};
 use tidewater_ownership::{Change, CopyId, DiskId, DiskRecord, Event, Mode, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, ByteRange, Staged, Volume, WriteOp};
@@ -377,7 +378,7 @@ impl World {
                 .backlog()
                 .unreplicated(0)
                 .is_some();
-            if lacks_nothing && stream.outbound.is_caught_up() && !stream.is_verifying {
+            if lacks_nothing && stream.outbound.is_caught_up() && stream.verifying.is_none() {
                 self.check_standby();
                 let found = self.peers[peer as usize].image();
                 return expect_equal(
@@ -466,14 +467,12 @@ impl World {
     pub(crate) fn verify(&mut self, peer: Peer) {
         let now = self.now;
         let allowance = self.allowance;
-        if self
-            .stream(peer)
-            .is_some_and(|stream| stream.is_verifying && !stream.has_sent_cutover())
-        {
+        let stream = self.stream(peer).filter(|it| !it.has_sent_cutover());
+        if let Some(mode) = stream.and_then(|it| it.verifying) {
             self.on_stream(peer, |stream| {
                 match stream
                     .outbound
-                    .verify(VerifyMode::Repair, now, 0, &allowance)?
+                    .verify(mode, now, 0, &allowance)?
                 {
                     VerifyAction::Wait => {}
                     VerifyAction::Read(reader) => stream.unhashed = Some(reader),
@@ -484,7 +483,7 @@ impl World {
                             different <= excused,
                             "sound copies compare equal, but {different} blocks differ and {excused} are unreadable"
                         );
-                        stream.is_verifying = false;
+                        stream.verifying = None;
                     }
                 }
                 Ok(())
@@ -492,8 +491,9 @@ impl World {
         }
     }
 
-    /// Reads and hashes the step of a comparison that waits for that, if there is one.
+    /// Reads and hashes the step of a comparison that waits for that, and lets the peer read a slice of an inspection.
     pub(crate) fn hash_step(&mut self, peer: Peer) {
+        self.always(peer, Stream::inspect);
         self.on_stream(peer, |stream| {
             if let Some(reader) = stream.unhashed.take() {
                 stream.outbound.hashed(reader.run()?);

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::CopyTask;
 use crate::context::sleep_with_jitter;
+use crate::copy::audit::renew_check;
 use crate::copy::handle::{LocalCopy, OutgoingMove};
 use crate::export::second_writers;
 use crate::peer::{newcomers, reach};
@@ -44,6 +45,12 @@ impl CopyTask {
         let throttle = throttle.filter(|_| matches!(operation, HandoffOperation::Drain { .. }));
         let copy = Arc::clone(&self.copy);
         self.handoff.start(async move {
+            // This can take minutes, so it holds no turn.
+            if let HandoffOperation::Prepare(attempt) = operation
+                && let Err(reason) = renew_check(&copy, attempt).await
+            {
+                return (HandoffEvent::Failed(reason), None);
+            }
             if let Some(ended) = turn {
                 copy.context.handoff_turns.take(ended).await;
             }

@@ -224,7 +224,7 @@ impl<'a> ControlLoop<'a> {
             if self.prepared.is_none() && self.final_throttle.is_none() {
                 while let Some(mode) = self.verification_mode(outbound, now) {
                     let action = outbound.verify(mode, now, unix_millis, &allowance)?;
-                    self.advance_verification(action);
+                    self.advance_verification(mode, action);
                     if !self.verifying.is_empty() {
                         break;
                     }
@@ -361,7 +361,7 @@ impl<'a> ControlLoop<'a> {
         Some(self.verifying[0].0)
     }
 
-    fn advance_verification(&mut self, action: VerifyAction) {
+    fn advance_verification(&mut self, mode: VerifyMode, action: VerifyAction) {
         match action {
             VerifyAction::Wait => {}
             VerifyAction::Read(reader) => {
@@ -375,6 +375,10 @@ impl<'a> ControlLoop<'a> {
                 });
             }
             VerifyAction::Finish(comparison) => {
+                let mirror = self.stream.mirror;
+                if comparison.vouches_for_peer(mode, mirror.volume.size_bytes()) {
+                    mirror.stats.lock().checked_at = Some(Instant::now());
+                }
                 for (_, done) in self.verifying.drain(..) {
                     respond(done, Ok(comparison));
                 }
@@ -454,6 +458,7 @@ impl<'a> ControlLoop<'a> {
         let is_mirroring = outbound.is_mirroring_whole_disk();
         let bytes_remaining = outbound.bytes_remaining();
         let (is_comparing, is_copied) = (outbound.is_comparing(), outbound.is_copied());
+        let is_scanned = outbound.peer_tracker().backlog().unscanned().is_empty();
         let is_sending_instants = outbound.is_sending_instants();
         let is_ready_for_cut = is_sending_instants && outbound.is_ready_for_cut();
         let reading_since = self.stream.reading_since();
@@ -483,8 +488,13 @@ impl<'a> ControlLoop<'a> {
             stats.is_sending_instants = is_sending_instants;
             stats.is_ready_for_cut = is_ready_for_cut;
             // A standby may take long to fold a catch-up, and its lag already says how it is doing.
-            stats.is_sync_overdue =
-                mirror.purpose == Purpose::Move && outbound.saving_time(now) > SILENCE_TIMEOUT;
+            stats.is_sync_overdue = (mirror.purpose == Purpose::Move
+                && outbound.saving_time(now) > SILENCE_TIMEOUT)
+                || outbound.inspection().is_some_and(|it| it.is_overdue(now));
+            if stats.is_in_first_pass {
+                (stats.checked_at, stats.is_in_first_pass) = (Some(now), !is_scanned);
+            }
+            stats.has_old_image = resume_state.compare;
             // A stream that is waiting for tokens still counts as in contact, as long as the peer
             // has acknowledged every frame that was sent.
             if outbound.silence(now).is_zero()

@@ -123,6 +123,8 @@ impl Mirror {
         hello.bytes_received = hello.bytes_received.max(self.stats.lock().bytes_sent);
         let outbound = self.open(hello.clone()).await?;
         self.record_hello(&hello);
+        let is_at_start = outbound.peer_tracker().backlog().unscanned().start == 0;
+        self.stats.lock().is_in_first_pass |= is_at_start;
 
         let id = StreamId::of(&outbound.reader().key);
         let lanes_above = self.mirror_config.borrow().lanes_above_bytes_per_second;
@@ -348,6 +350,12 @@ impl Stream<'_> {
                     if self.is_established() && !stats.is_sync_overdue {
                         stats.heard_at = Instant::now();
                     }
+                }
+                Reply::Inspecting { id, bytes_left } => {
+                    (self.line.outbound()).inspecting(id, bytes_left, Instant::now());
+                }
+                Reply::Inspected { id, doubtful } => {
+                    self.line.outbound().inspected(id, &doubtful)?
                 }
                 Reply::ShortOfCpu => {
                     let outbound = self.line.outbound();

@@ -65,7 +65,7 @@ impl Outbound {
         let standby = self.standby.as_ref();
         standby.is_some_and(|standby| standby.has_sealed_point && !standby.is_catching_up)
             && self.may_have_tail()
-            && self.verification.is_none()
+            && !self.is_taking_steps()
             && backlog.may_queue_early()
             && self.wanted().is_some()
     }

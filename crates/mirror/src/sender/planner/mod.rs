@@ -578,7 +578,7 @@ impl Outbound {
             (&action, mode),
             (
                 AckAction::Comparison,
-                Some(VerifyMode::Count | VerifyMode::Scrub { .. })
+                Some(VerifyMode::Count | VerifyMode::Scrub { .. } | VerifyMode::Audit)
             ) | (AckAction::Kept, _)
         ) {
             differing.iter().for_each(|run| backlog.mark(*run));

@@ -10,7 +10,7 @@ use crate::sender::verification::VerifyMode;
 impl Outbound {
     /// Times a frame that has just been acknowledged. Call it before the frame's `action` is carried out.
     pub(super) fn time_exchange(&mut self, exchange: Exchange, action: &AckAction, now: Instant) {
-        let has_other_work = self.verification.is_some() || !self.is_prepared();
+        let has_other_work = self.is_taking_steps() || !self.is_prepared();
         let Some(standby) = &mut self.standby else {
             return (self.slow_peer).acknowledged(exchange, self.in_flight.round_trip());
         };

@@ -3,12 +3,15 @@
 use std::io;
 use std::time::Instant;
 
-use tidewater_volume::Backlog;
+use tidewater_volume::{Backlog, Runs};
 
 use super::in_flight::AckAction;
 use super::sparing::Sparing;
-use super::{Outbound, SendAllowance};
-use crate::sender::verification::{HashedStep, Verification, VerifyAction, VerifyMode};
+use super::{Outbound, SendAllowance, expect_within};
+use crate::protocol::error::ProtocolError;
+use crate::protocol::message::Message;
+use crate::sender::audit::{Audit, AwaitedInspection};
+use crate::sender::verification::{Comparison, HashedStep, Verification, VerifyAction, VerifyMode};
 
 /// Three steps keep the peer's disk busy across a round trip. A guest that waits for a sync standby
 /// also waits for the steps ahead of its request, so then there is only one.
@@ -33,7 +36,13 @@ impl Outbound {
     ) -> io::Result<VerifyAction> {
         if self.verification.is_none() {
             let scanned = self.peer_tracker.backlog().unscanned().start;
-            self.verification = Some(Verification::new(scanned, mode, unix_millis));
+            self.verification = Some(match mode {
+                VerifyMode::Audit => Verification::audit(scanned, self.plan_inspection(now)),
+                _ => Verification::new(scanned, mode, unix_millis),
+            });
+        }
+        if let Some(comparison) = self.take_result() {
+            return Ok(VerifyAction::Finish(comparison));
         }
         // The pre-sync of a handoff goes first. A step would add a checkpoint to each of its
         // rounds.
@@ -49,8 +58,7 @@ impl Outbound {
             // point to compare.
             self.plan_round_then(now, unix_millis, allowance, None, true, Self::plan_step)?;
         }
-        if let Some(comparison) = self.verification.as_ref().and_then(Verification::result) {
-            self.verification = None;
+        if let Some(comparison) = self.take_result() {
             return Ok(VerifyAction::Finish(comparison));
         }
         let needs_step = self
@@ -76,6 +84,58 @@ impl Outbound {
             )),
             None => VerifyAction::Wait,
         })
+    }
+
+    /// Ends the verification, if it has a result.
+    fn take_result(&mut self) -> Option<Comparison> {
+        let comparison = self.verification.as_ref()?.result()?;
+        if self.verification.take()?.inspection().is_some() {
+            self.plan(Message::EndInspection.into(), AckAction::Nothing);
+        }
+        Some(comparison)
+    }
+
+    fn plan_inspection(&mut self, now: Instant) -> AwaitedInspection {
+        let (id, resumes) = (self.in_flight.planned(), false);
+        self.plan(Message::Inspect { id, resumes }.into(), AckAction::Nothing);
+        AwaitedInspection {
+            id,
+            bytes_left: self.volume.image().allocated_bytes(),
+            advanced_at: now,
+        }
+    }
+
+    /// Returns the peer's inspection, if one is under way.
+    pub(crate) fn inspection(&self) -> Option<AwaitedInspection> {
+        self.verification.as_ref()?.inspection()
+    }
+
+    /// Handles [`crate::Reply::Inspecting`].
+    pub fn inspecting(&mut self, id: u64, bytes_left: u64, now: Instant) {
+        if let Some(inspection) = self.audit_with(id).and_then(|it| it.inspection.as_mut()) {
+            (inspection.bytes_left, inspection.advanced_at) = (bytes_left, now);
+        }
+    }
+
+    /// Handles [`crate::Reply::Inspected`].
+    pub fn inspected(&mut self, id: u64, doubtful: &Runs) -> Result<(), ProtocolError> {
+        expect_within(doubtful, &self.peer_tracker.backlog())?;
+        if let Some(audit) = self.audit_with(id) {
+            audit.inspection = None;
+            audit.doubt(doubtful);
+        }
+        Ok(())
+    }
+
+    /// Returns the audit that awaits the inspection `id`. The replies to an earlier one may still arrive.
+    fn audit_with(&mut self, id: u64) -> Option<&mut Audit> {
+        let audit = self.verification.as_mut()?.audit.as_mut()?;
+        (audit.inspection?.id == id).then_some(audit)
+    }
+
+    /// Whether a verification needs the peer to be in step with the image.
+    pub(super) fn is_taking_steps(&self) -> bool {
+        (self.verification.as_ref()).is_some_and(|it| !it.only_awaits_inspection())
     }
 
     /// Has the verification that is under way end early. Nobody may use its result.
@@ -160,7 +220,7 @@ impl Outbound {
             let blocks = verification.close_step(backlog, size_bytes)?;
             Some(match verification.mode {
                 VerifyMode::Repair => blocks.into_repair(verification.began_at),
-                VerifyMode::Count | VerifyMode::Scrub { .. } => blocks.into(),
+                VerifyMode::Count | VerifyMode::Scrub { .. } | VerifyMode::Audit => blocks.into(),
             })
         });
         if let Some(frame) = frame {

@@ -4,6 +4,7 @@ mod changes;
 mod cuts;
 mod filling;
 mod fold;
+mod inspection;
 mod lost_blocks;
 #[path = "../../legacy/old_journal/mod.rs"]
 mod old_journal;
@@ -13,6 +14,7 @@ mod replaced;
 mod room;
 mod unproven;
 
+pub use inspection::Inspection;
 pub use replaced::is_unreadable;
 
 use std::io;
@@ -89,6 +91,8 @@ pub struct Replica {
     is_unproven: AtomicBool,
     overwritten: Arc<Overwritten>,
     read_count: AtomicU64,
+    /// The latest one, which outlasts its stream.
+    inspection: Mutex<Option<Arc<Inspection>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -201,6 +205,7 @@ impl Replica {
             is_unproven: unproven.is_some().into(),
             overwritten: Overwritten::open(directory),
             read_count: 0.into(),
+            inspection: Mutex::default(),
         };
         replica.load()?;
         if state.get().epochs.won > Epoch::UNINITIALIZED {
