@@ -66,14 +66,14 @@ pub use sync_ack::{StandbyLine, StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
 pub use tidewater_storage as storage;
 pub use tracking::{
-    Backlog, Backpressure, CopyBatch, Front, PeerTracker, ReceivedAhead, ResumeState, SentAhead,
-    Staged, Tracker, TrackerTask, take_cut,
+    AuditState, Backlog, Backpressure, CopyBatch, Front, PeerTracker, ReceivedAhead, ResumeState,
+    SentAhead, Staged, Tracker, TrackerTask, take_cut,
 };
 pub use uncompared::UncomparedStandbys;
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
 pub use volume::{
-    Activity, ChangedBlocks, Migration, MissingWrites, OpenBackup, Staging, Succession, Volume,
+    Activity, ChangedBlocks, Heritage, Migration, MissingWrites, OpenBackup, Staging, Succession, Volume,
 };
 pub use write_op::WriteOp;

@@ -6,8 +6,8 @@ use std::io;
 
 use tidewater_mirror::{Cutover, OtherCopies, StandbySeed};
 use tidewater_ownership::{
-    Action, Attempt, CopyMachine, DiskRecord, DurableEpochs, Effect, Epoch, Event, HandoffAbort,
-    HandoffEvent, HandoffOperation, Input, MoveStats, OwnershipMachine, Timing,
+    Action, Attempt, CopyId, CopyMachine, DiskRecord, DurableEpochs, Effect, Epoch, Event,
+    HandoffAbort, HandoffEvent, HandoffOperation, Input, MoveStats, OwnershipMachine, Timing,
 };
 use tidewater_volume::Volume;
 
@@ -124,20 +124,26 @@ pub(crate) fn cutover_for(
     volume: &Volume,
     record: &DiskRecord,
     attempt: Attempt,
+    retired: &[CopyId],
 ) -> Result<(Cutover, Option<StandbySeed>), HandoffAbort> {
-    let others = other_copies(record, attempt)?;
+    let others = other_copies(record, attempt, retired)?;
     let tracker = volume.tracker().ok_or(HandoffAbort::StreamEnded)?;
     let cutover = Cutover::new(&tracker, attempt, MoveStats::default(), others, 0);
     let standby_seed = cutover.seed;
     Ok((cutover, standby_seed))
 }
 
+/// The simulated registry drops a retired copy at once, so the caller names those that have `retired`.
 pub(crate) fn other_copies(
     record: &DiskRecord,
     attempt: Attempt,
+    retired: &[CopyId],
 ) -> Result<OtherCopies, HandoffAbort> {
     let job = attempt.move_in(record).ok_or(HandoffAbort::Superseded)?;
-    Ok(OtherCopies::of(record, job))
+    Ok(OtherCopies {
+        retired: retired.to_vec(),
+        ..OtherCopies::of(record, job).with_retired(record, job)
+    })
 }
 
 /// Carries out [`Action::Persist`].

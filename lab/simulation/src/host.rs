@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId, Position};
 use tidewater_volume::storage::{Reserve, WithReserve};
-use tidewater_volume::{BlockRange, FrozenView, Identity, Succession, Volume};
+use tidewater_volume::{BlockRange, FrozenView, Heritage, Identity, Succession, Volume};
 
 use crate::agent::Agent;
 use crate::disk::{Disk, Fault, Files, IMAGE};
@@ -34,6 +34,8 @@ pub(crate) struct Host {
     pub saved_state: Option<Files>,
     /// The state of the device when it last held a retired copy.
     pub when_retired: Option<Files>,
+    /// The copy whose image this one has taken over, until an owner has given it that copy's change record.
+    pub predecessor: Option<CopyId>,
 }
 
 /// What may have been lost before a copy started.
@@ -133,6 +135,27 @@ impl Host {
         Self::start(disk, copy, size_bytes, has_faults)
     }
 
+    /// Creates the heir of a retired copy on `disk`. If a fault strikes, the replica is an ordinary one, as an agent's would be.
+    pub(crate) fn inherit(
+        disk: Disk,
+        copy: CopyId,
+        size_bytes: u64,
+        heritage: Heritage,
+        has_faults: bool,
+    ) -> Self {
+        disk.restart();
+        if has_faults && fastrand::u8(..4) == 0 {
+            disk.arm(random_fault(), fastrand::u32(..60));
+        }
+        let identity = identity_on(&disk, copy);
+        crate::tolerate(
+            Volume::create_heir(Arc::new(disk.clone()), &identity, size_bytes, heritage).map(drop),
+        );
+        disk.heal();
+        disk.crash(Fault::Kill);
+        Self::start(disk, copy, size_bytes, false)
+    }
+
     /// Creates the standby that takes over the image of a former owner on `disk`. The power fails at
     /// random moments meanwhile, and the copy must have its recovery point all the same.
     pub(crate) fn succeed(
@@ -184,6 +207,7 @@ impl Host {
             promised: Position::default(),
             saved_state: None,
             when_retired: None,
+            predecessor: None,
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use tidewater_simulation::{Fault, Mishap, Peer, World, seeds, with_checksums};
 use tidewater_volume::storage::Limits;
-use tidewater_volume::{BLOCK_BYTES, WriteOp, sums_of};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, BlockSet, WriteOp, sums_of};
 
 const SECTORS: u64 = 160;
 /// The guest writes this block only before the copy is retired.
@@ -42,6 +42,13 @@ fn leave(world: &mut World, peer: Peer) {
 /// The host that [`leave`] is about to retire.
 fn leaver(peer: Peer) -> Option<Peer> {
     Some(peer).filter(|it| *it == Peer::Standby)
+}
+
+fn other_than(peer: Peer) -> Peer {
+    match peer {
+        Peer::Destination => Peer::Standby,
+        Peer::Standby => Peer::Destination,
+    }
 }
 
 fn come_back(mut world: World, peer: Peer) {
@@ -170,10 +177,7 @@ fn a_disk_that_has_moved_on_brings_back_the_changes_of_both_owners() {
         write_twin(&mut world, 0);
         leave(&mut world, peer);
         write_twin(&mut world, 1);
-        world.hand_over(match peer {
-            Peer::Destination => Peer::Standby,
-            Peer::Standby => Peer::Destination,
-        });
+        world.hand_over(other_than(peer));
         change(&mut world);
         come_back(world, peer);
     });
@@ -191,5 +195,52 @@ fn a_disk_that_has_grown_and_been_trimmed_comes_back_as_it_is() {
             assert!(world.submit_write(&WriteOp::zero(bytes)));
         }
         come_back(world, peer);
+    });
+}
+
+/// The other stories would pass too if every return compared in full.
+#[test]
+fn only_the_changes_are_read_although_both_hosts_lose_power_and_the_disk_moves_on() {
+    for_both(|mut world, peer| {
+        leave(&mut world, peer);
+        change(&mut world);
+        world.crash(None, Fault::PowerCut);
+        world.crash(Some(peer), Fault::PowerCut);
+        if fastrand::bool() {
+            world.hand_over(other_than(peer));
+        }
+        // The power cut may have cost some blocks their checksums.
+        let sums = world.volume(None).image().checksums().unwrap().clone();
+        while sums.has_unproven_blocks() {
+            sums.prove_some().unwrap();
+        }
+        world.converge(peer);
+        let read = world.take_copied(peer).into_iter();
+        let read = BlockSet::from_iter(read.map(BlockRange::covering));
+        let changed = [BlockRange::single(2), BlockRange::new(10, 12)];
+        assert_eq!(Vec::from_iter(read.iter()), changed);
+        come_back(world, peer);
+    });
+}
+
+#[test]
+fn a_standby_that_returns_has_no_recovery_point_before_it_has_passed_its_audit() {
+    for_both(|mut world, _| {
+        world.plan_mishap(Mishap::Rot(QUIET_BLOCK * BLOCK_BYTES));
+        leave(&mut world, Peer::Standby);
+        for _ in 0..30 {
+            world.connect(Peer::Standby);
+            world.exchange(Peer::Standby);
+            let standby = world.volume(Some(Peer::Standby));
+            let is_whole = standby.image().read(0..standby.size_bytes()).is_ok();
+            assert!(is_whole || standby.replica().point().is_none());
+        }
+        assert!(
+            world
+                .volume(Some(Peer::Standby))
+                .replica()
+                .point()
+                .is_some()
+        );
     });
 }

@@ -304,7 +304,7 @@ fn an_evacuated_image_outlasts_a_power_cut() {
         let (disk, volume) = create_owner();
         write(&volume, 1).unwrap();
         volume.persist_epochs(first_epoch(Validity::Stale)).unwrap();
-        volume.sync_retired().unwrap();
+        volume.sync_retired(None).unwrap();
         disk.crash(Fault::PowerCut);
         disk.restart();
         let volume = open(&disk).unwrap();

@@ -88,7 +88,7 @@ async fn audit(
         return Ok(None);
     }
     let comparison = compare(copy, replica, VerifyMode::Audit).await?;
-    let has_passed = comparison.vouches_for_peer(VerifyMode::Audit, copy.volume.size_bytes());
+    let has_passed = comparison.vouches_for_peer(VerifyMode::Audit);
     tracing::info!(parent: copy.span(), on = %replica.host, has_passed, "audited a replica");
     Ok(has_passed.then_some(comparison))
 }

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
-use super::change_records::backlogs_to_keep;
+use super::change_records::{Departed, backlogs_to_keep};
 use super::handle::{LocalCopy, Outgoing};
 use super::operation::Operation;
 use super::watchdog::{News, ReplicaWatchdog};
@@ -54,6 +54,9 @@ pub(super) struct Streams {
     /// Makes the volume forget such replicas, and says whether that worked. No stream may start
     /// meanwhile, or its replica would be forgotten too. So this is never cancelled.
     cleanup: Operation<bool>,
+    departed: Departed,
+    /// Ends when a change record expires.
+    expiry: Operation<()>,
 }
 
 struct Running {
@@ -72,6 +75,8 @@ impl Streams {
             senders: JoinSet::new(),
             needs_cleanup: true,
             cleanup: Operation::default(),
+            departed: Departed::default(),
+            expiry: Operation::default(),
         }
     }
 
@@ -84,8 +89,12 @@ impl Streams {
             .collect();
         self.stop_all_but(&wanted);
         let was_holding_back = std::mem::take(&mut self.is_holding_back);
+        let mut heirs = (self.departed).heirs(record, self.copy.volume.tracker().as_deref());
+        heirs.retain(|(_, heir)| !self.running.contains_key(heir));
         for replica in record.replica_locations() {
-            let is_blocked = self.stopping.contains(&replica.copy) || self.cleanup.is_running();
+            let is_blocked = self.stopping.contains(&replica.copy)
+                || self.cleanup.is_running()
+                || heirs.iter().any(|(_, heir)| *heir == replica.copy);
             if !self.running.contains_key(&replica.copy) && !is_blocked {
                 if machine.may_start_stream(replica.copy, &self.states()) {
                     self.start(replica, record);
@@ -101,7 +110,7 @@ impl Streams {
             tracing::info!("no new stream starts until the lost sync standby is back or dropped");
         }
         if !self.is_stopping() && !self.cleanup.is_running() {
-            self.start_cleanup_if_due(record);
+            self.start_cleanup_if_due(record, heirs);
         }
         // A cleanup that began with an older record would drop a new backup's change record.
         if !self.cleanup.is_running() {
@@ -112,16 +121,21 @@ impl Streams {
         }
     }
 
-    fn start_cleanup_if_due(&mut self, record: &DiskRecord) {
+    /// The cleanup also gives the change record of each retired copy among `heirs` to the replica beside it.
+    fn start_cleanup_if_due(&mut self, record: &DiskRecord, heirs: Vec<(CopyId, CopyId)>) {
         let needs_cleanup = std::mem::take(&mut self.needs_cleanup);
         let Some(tracker) = self.copy.volume.tracker() else {
             return;
         };
-        let kept = backlogs_to_keep(record);
+        let (mut kept, expires_in) = backlogs_to_keep(&self.copy.context, record);
+        kept.retain(|copy| heirs.iter().all(|(retired, _)| retired != copy));
+        if let Some(time) = expires_in {
+            self.expiry.start(sleep(time));
+        }
         let mut peers = tracker.peer_trackers().into_iter();
         if needs_cleanup || peers.any(|peer_tracker| !kept.contains(&peer_tracker.peer())) {
             self.cleanup
-                .start(forget_all_but(Arc::clone(&self.copy), kept));
+                .start(forget_all_but(Arc::clone(&self.copy), kept, heirs));
         }
     }
 
@@ -190,6 +204,7 @@ impl Streams {
                 self.stopping.retain(|stopping| *stopping != replica);
                 true
             }
+            () = self.expiry.finished() => true,
             has_worked = self.cleanup.finished() => {
                 self.needs_cleanup |= !has_worked;
                 true
@@ -298,9 +313,21 @@ impl Streams {
 
 /// Stops tracking writes for all other replicas, and returns whether that worked. A failure
 /// returns only after a pause, because the caller tries again at once.
-async fn forget_all_but(copy: Arc<LocalCopy>, kept: Vec<CopyId>) -> bool {
+async fn forget_all_but(
+    copy: Arc<LocalCopy>,
+    kept: Vec<CopyId>,
+    heirs: Vec<(CopyId, CopyId)>,
+) -> bool {
     let volume = Arc::clone(&copy.volume);
-    let Err(error) = unblock(move || volume.track_only(&kept)).await else {
+    let forget = move || {
+        for (retired, heir) in heirs {
+            if let Err(error) = volume.track(|tracker| tracker.bequeath_backlog(retired, heir)) {
+                tracing::warn!(%error, "cannot pass a change record on, so the old image is compared in full");
+            }
+        }
+        volume.track_only(&kept)
+    };
+    let Err(error) = unblock(forget).await else {
         return true;
     };
     tracing::warn!(%error, "cannot stop tracking for a replica that has gone");

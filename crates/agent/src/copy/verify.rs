@@ -237,6 +237,7 @@ fn read_part(image: &Image, from: u64) -> io::Result<tidewater_mirror::Compariso
         bytes_different: 0,
         bytes_unreadable: bad.iter().map(|run| run.len_bytes()).sum(),
         end_block: block_count(rest.start),
+        is_cut_short: !rest.is_empty(),
     })
 }
 

@@ -10,8 +10,8 @@ use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
 use tidewater_volume::storage::{LocalDirectory, OVERWRITTEN_FILES};
 use tidewater_volume::{
-    BlockSet, FrozenView, Identity, LostMarks, NewImage, Salvage, Succession, Volume, WriteOp,
-    crash, pieces,
+    BlockSet, CHECKSUM_FILES, FrozenView, Heritage, Identity, LostMarks, NewImage, Salvage,
+    Succession, Volume, WriteOp, crash, pieces,
 };
 
 use crate::context::Context;
@@ -133,21 +133,51 @@ impl CopyStore {
         self.create(self.clear(copy)?, record, copy)
     }
 
-    /// Makes a replica that takes over the image of `seed`, a copy that is closed and discarded.
-    /// The sender compares the image by hash, because it may have changed on its drive.
+    /// Makes a replica that takes over the image of `seed`, a copy that is closed and discarded. If that `is_sound`
+    /// and its image is as it left it, the replica is its [heir](Heritage). After a crash on the way it is an ordinary replica.
     pub(crate) fn create_from_seed(
         &self,
         record: &DiskRecord,
         copy: CopyId,
-        seed: CopyId,
+        seed: &Volume,
+        is_sound: bool,
     ) -> io::Result<Volume> {
+        let heritage = self.heritage(record, seed).filter(|_| is_sound);
         let directory = self.clear_all_but_image(copy)?;
-        let old = LocalDirectory(self.path(seed));
+        let old = LocalDirectory(self.path(seed.identity().copy));
         Volume::erase_identity(&old)?;
+        let pass_on = |name| fs::rename(old.0.join(name), directory.0.join(name));
         // Without the old image the replica starts empty, which only costs time.
-        fs::rename(old.0.join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).ok();
+        let has_image = pass_on(IMAGE_FILE).is_ok();
+        crash::point("heir-after-image");
         pass_on_overwritten(&old, &directory);
-        self.create(directory, record, copy)
+        let pass_on_sums = |name| match pass_on(name) {
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+            Ok(()) => true,
+        };
+        match heritage.filter(|_| has_image && CHECKSUM_FILES.into_iter().all(pass_on_sums)) {
+            Some(heritage) => {
+                sync_directory(&directory.0)?;
+                let identity = self.enroll(record, copy)?;
+                let directory = self.drive.with_reserve(directory.0);
+                Volume::create_heir(directory, &identity, record.size_bytes, heritage)
+            }
+            None => self.create(directory, record, copy),
+        }
+    }
+
+    /// Returns what a replica of the disk `record` may assume about the image of `seed`.
+    fn heritage(&self, record: &DiskRecord, seed: &Volume) -> Option<Heritage> {
+        let heritage = seed.heritage(record.size_bytes)?;
+        // An audit compares the blocks without checksums far more slowly than a first pass does.
+        let has_sums = (seed.image().checksums())
+            .is_some_and(|it| it.unproven_bytes() <= seed.size_bytes() / 8);
+        Some(heritage.filter_checkpoint(|checkpoint| {
+            // An owner that has gone on from an earlier state may lack writes that this image has.
+            let is_ancestor = checkpoint.position.epoch <= record.epoch
+                && !record.gaps.contain(checkpoint.position);
+            has_sums && is_ancestor && crate::copy::keeps_records(&self.context)
+        }))
     }
 
     /// Stores what the standby `copy` is to be made from. [`CopyStore::create_successor`] follows.
@@ -185,7 +215,7 @@ impl CopyStore {
             }
             pass_on_overwritten(&old, &directory);
             // A successor without a recovery point discards these, because it cannot trust the image.
-            let checksums = tidewater_volume::CHECKSUM_FILES.map(Into::into);
+            let checksums = CHECKSUM_FILES.map(Into::into);
             for name in tidewater_volume::pin_files(&old)?.iter().chain(&checksums) {
                 if old.0.join(name).try_exists()? {
                     fs::rename(old.0.join(name), directory.0.join(name))?;
@@ -471,6 +501,13 @@ impl CopyStore {
         record: &DiskRecord,
         copy: CopyId,
     ) -> io::Result<Volume> {
+        let identity = self.enroll(record, copy)?;
+        let directory = self.drive.with_reserve(directory.0);
+        Volume::create(directory, &identity, record.size_bytes)
+    }
+
+    /// Lists a copy that is about to be made on this drive, and returns its identity.
+    fn enroll(&self, record: &DiskRecord, copy: CopyId) -> io::Result<Identity> {
         let identity = Identity {
             disk: record.id,
             name: record.name.clone(),
@@ -479,8 +516,7 @@ impl CopyStore {
         };
         self.context.index().add(&self.drive, &identity)?;
         self.drive.remember(&identity);
-        let directory = self.drive.with_reserve(directory.0);
-        Volume::create(directory, &identity, record.size_bytes)
+        Ok(identity)
     }
 
     /// Makes an empty directory for the copy, so that a new disk never shows an old one's bytes.

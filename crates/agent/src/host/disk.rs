@@ -459,8 +459,10 @@ impl Disk {
             let make = move |store: CopyStore| Ok(store.create_replica(&record, id)?);
             return self.make(drive, make).await;
         };
-        self.close(seed.id()).await;
-        let make = move |store: CopyStore| Ok(store.create_from_seed(&record, id, seed.id())?);
+        let is_closed = self.close(seed.id()).await;
+        let make = move |store: CopyStore| {
+            Ok(store.create_from_seed(&record, id, &seed.volume, is_closed)?)
+        };
         self.make(drive, make).await
     }
 

@@ -44,6 +44,9 @@ pub struct ReceiverHello {
     /// The blocks that must be sent again, because the receiver has writes to them which the sender
     /// may not have logged.
     pub early_blocks: Runs,
+    /// Whether the checkpoint came with a retired copy's image, which must then be audited. The kind of reply carries this.
+    #[serde(skip)]
+    pub is_heir: bool,
 }
 
 /// What the sender puts into a frame.
@@ -300,6 +303,8 @@ pub enum Reply {
         /// The blocks that did not fit their checksums, or could not be read.
         doubtful: Runs,
     },
+    /// Takes the place of [`Reply::Hello`] if the receiver [is an heir](ReceiverHello::is_heir).
+    HelloOfHeir(ReceiverHello),
 }
 
 /// A message and its payload.

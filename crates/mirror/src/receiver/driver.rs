@@ -221,7 +221,11 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         let open = move |_: &Volume| Inbound::open(&volume, bytes_received);
         let (mut inbound, hello) = self.run_holding(&self.ordered_work, open).await?;
         inbound.share_drive(CopyQueue::new(&target.drive().queue));
-        self.reply(Reply::Hello(hello)).await?;
+        let hello = match hello.is_heir {
+            true => Reply::HelloOfHeir(hello),
+            false => Reply::Hello(hello),
+        };
+        self.reply(hello).await?;
         self.hello_sent.notify_one();
         let mut next = None;
         // The frame after `next`, if a batch has stopped waiting for it.

@@ -106,8 +106,10 @@ impl Inbound {
     pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, ReceiverHello)> {
         let replica = volume.replica();
         replica.begin_stream()?;
-        // This may forget the checkpoint.
-        let early_blocks = replica.tail()?.blocks().iter().collect();
+        // These may forget the checkpoint.
+        let mut early_blocks = Runs::from_iter(replica.tail()?.blocks().iter());
+        let inherited = replica.inherited()?;
+        early_blocks.extend(inherited.iter().flat_map(|it| &it.early_blocks));
         let hello = ReceiverHello {
             checkpoint: replica.checkpoint(),
             point: replica.point(),
@@ -116,6 +118,7 @@ impl Inbound {
             has_data: !volume.image().is_hole(&(0..volume.size_bytes()))?,
             bytes_received,
             early_blocks,
+            is_heir: inherited.is_some(),
         };
         Ok((
             Self {

@@ -10,6 +10,9 @@ use crate::protocol::wire::FRAME_BYTES_MAX;
 /// after the move, and a backup whose changes do not fit is followed by a full one.
 const EXPORTED_BYTES_MAX: usize = FRAME_BYTES_MAX - (64 << 10);
 
+/// A receiver takes only so many backlogs.
+const RETIRED_RECORDS_MAX: usize = 4;
+
 /// The copies, besides the destination, that a new owner should know about.
 #[derive(Clone, Debug, Default)]
 pub struct OtherCopies {
@@ -17,7 +20,10 @@ pub struct OtherCopies {
     pub standbys: Vec<CopyId>,
     /// The change records of the disk's backups, newest first.
     pub backups: Vec<CopyId>,
-    /// In a promotion, the standby that the source's image becomes.
+    /// The retired copies that are likely to be returned to, newest first.
+    pub retired: Vec<CopyId>,
+    /// The copy that keeps the source's image, and whose backlog begins at the cutover. In a promotion that is the new standby.
+    /// In an evacuation it is the source itself.
     pub successor: Option<CopyId>,
     /// Whether the destination may take the disk alone if the handoff is late.
     pub may_fail_over: bool,
@@ -31,14 +37,36 @@ impl OtherCopies {
         Self {
             standbys: standbys.map(|standby| standby.copy).collect(),
             backups: backups.map(|backup| backup.id.as_peer()).collect(),
+            retired: Vec::new(),
             successor: record.is_promotion(job).then_some(job.successor),
             may_fail_over: job.may_fail_over,
         }
     }
 
+    /// Has the new owner keep change records too, for the retired copies of `record` and for the source of `job`.
+    #[must_use]
+    pub fn with_retired(self, record: &DiskRecord, job: &Move) -> Self {
+        let retired = Vec::from_iter(record.tracked_retired_copies());
+        let source = job.may_be_returned().then_some(record.owner.copy);
+        Self {
+            retired: retired
+                .into_iter()
+                .rev()
+                .take(RETIRED_RECORDS_MAX)
+                .collect(),
+            successor: self.successor.or(source),
+            ..self
+        }
+    }
+
     /// Returns the peers whose backlogs go to `destination`, the most important first.
     pub(crate) fn peers(&self, destination: CopyId) -> impl Iterator<Item = CopyId> {
-        let peers = self.standbys.iter().chain(&self.backups).copied();
+        let peers = (self
+            .standbys
+            .iter()
+            .chain(&self.backups)
+            .chain(&self.retired))
+        .copied();
         peers.filter(move |peer| *peer != destination)
     }
 
@@ -60,7 +88,7 @@ impl OtherCopies {
                     standby = %peer,
                     "a standby lacks too many blocks to list, so it will be compared by hash after the move"
                 ),
-                None => tracing::warn!("a backup's change record is too large to pass on"),
+                None => tracing::warn!("a change record is too large to pass on"),
             }
             rest
         };

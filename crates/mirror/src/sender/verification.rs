@@ -18,7 +18,7 @@ use bytes::Bytes;
 use tidewater_ownership::Sequence;
 use tidewater_volume::{
     BLOCK_BYTES, Backlog, BlockRange, BlockSet, PeerTracker, Runs, StoredSums, Volume, WriteOp,
-    block_count, crash,
+    crash,
 };
 
 use crate::protocol::message::{Blocks, HASH_BYTES, Key, hashes};
@@ -71,17 +71,19 @@ pub struct Comparison {
     pub bytes_unreadable: u64,
     /// The first block that was not reached. It is the disk's number of blocks if all were.
     pub end_block: u64,
+    /// Whether it has ended before it had covered all that it was to.
+    pub is_cut_short: bool,
 }
 
 impl Comparison {
-    /// Whether this result of a verification in `mode` shows that the peer is fit to take over a disk of `size_bytes`.
-    pub fn vouches_for_peer(&self, mode: VerifyMode, size_bytes: u64) -> bool {
+    /// Whether this result of a verification in `mode` shows that the peer is sound in all that the first pass had reached.
+    pub fn vouches_for_peer(&self, mode: VerifyMode) -> bool {
         let is_complete = match mode {
             VerifyMode::Count | VerifyMode::Repair => true,
             VerifyMode::Audit => self.bytes_unreadable == 0,
             VerifyMode::Scrub { .. } => false,
         };
-        is_complete && self.bytes_different == 0 && self.end_block >= block_count(size_bytes)
+        is_complete && self.bytes_different == 0 && !self.is_cut_short
     }
 }
 
@@ -268,16 +270,13 @@ impl Verification {
     /// Returns the result, once every block has been covered and every step acknowledged.
     pub(crate) fn result(&self) -> Option<Comparison> {
         let is_cut_short = self.steps_left == 0;
-        let end_block = match &self.audit {
-            Some(_) if is_cut_short => 0,
-            Some(audit) => audit.unaudited.end,
-            None => self.remaining.start,
-        };
+        let end_block = (self.audit.as_ref()).map_or(self.remaining.start, |it| it.unaudited.start);
         let is_over = self.has_planned_all()
             && self.unacknowledged.is_empty()
             && (is_cut_short || self.inspection().is_none());
         is_over.then_some(Comparison {
             end_block,
+            is_cut_short,
             ..self.comparison
         })
     }

@@ -114,6 +114,15 @@ impl Checksums {
         Ok(StoredSums { chunks, end })
     }
 
+    /// Stores every checksum, and closes the regions that single writes have opened. It blocks.
+    pub(crate) fn close_regions(&self) -> io::Result<()> {
+        if !self.is_started() {
+            return Ok(());
+        }
+        self.state.lock().regions = Default::default();
+        self.settle_if(|state| !state.open.is_empty() || !state.unlogged.is_empty())
+    }
+
     /// Returns the first of `blocks` that may have no checksum, or another than that of zeroes.
     fn first_not_zero(&self, blocks: BlockRange) -> Option<u64> {
         let state = self.state.lock();

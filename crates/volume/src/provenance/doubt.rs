@@ -232,6 +232,11 @@ impl DoubtFile {
         Ok(())
     }
 
+    /// Returns whether the image is still the one that [`DoubtFile::note_retirement`] has described. It blocks.
+    pub(crate) fn fits_retirement(&self, identity: &Identity) -> bool {
+        fits_retirement(&*self.directory, identity)
+    }
+
     /// Returns whether [`DoubtFile::note_retirement`] has stored that.
     pub(crate) fn was_retired_whole(&self) -> bool {
         self.is_retired.load(Ordering::Relaxed)

@@ -28,5 +28,6 @@ pub use group::{CommonPoint, StandbyGroup};
 pub(crate) use log::blocks_from;
 pub use pins::pin_files;
 pub(crate) use pins::remove_pins;
+pub(crate) use standby::{INHERITED_FILE, Inherited};
 pub use standby::{Inspection, Replica, is_unreadable};
 pub use tail::Tail;

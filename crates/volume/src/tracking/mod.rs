@@ -42,7 +42,7 @@ mod tracker;
 pub(crate) mod write_buffer;
 
 pub use ahead::{ReceivedAhead, SentAhead};
-pub use backlog::{Backlog, Front, ResumeState};
+pub use backlog::{AuditState, Backlog, Front, ResumeState};
 pub use backpressure::Backpressure;
 pub use batch::Staged;
 pub(crate) use batch::{PIECE_BYTES_MAX, Patience};

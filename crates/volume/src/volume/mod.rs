@@ -6,6 +6,7 @@ mod committing;
 mod eager_flush;
 mod evidence;
 mod guest;
+mod heritage;
 mod image_file;
 mod interrupted;
 pub(crate) mod last_write;
@@ -34,13 +35,13 @@ use self::committing::Commits;
 use self::eager_flush::EagerFlush;
 use self::guest::BLOCKING_JOBS_MAX;
 pub use self::guest::Staging;
+pub use self::heritage::Heritage;
 use self::last_write::LastWrite;
 pub use self::migration::Migration;
 pub use self::missing_writes::MissingWrites;
 pub use self::stored_backups::OpenBackup;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
-use crate::checksums::Checksums;
 use crate::differences::DifferencesFile;
 use crate::gate::Gate;
 use crate::history::{Opener, remove_history};
@@ -50,7 +51,7 @@ use crate::legacy::in_place;
 use crate::notes::NotesFile;
 use crate::provenance::{DoubtFile, FileHistory, Fit, Verdict, closed};
 use crate::replica::Replica;
-use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
+use crate::state::{Cache, Checkpoint, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
 use crate::storage::{Directory, Piece, Slot, Witness, Word, block_on, free_memory};
 use crate::sync_ack::SyncAckWaiter;
 use crate::tracking::{Backpressure, Tracker};
@@ -158,6 +159,7 @@ impl Volume {
             size_bytes,
             ..State::default()
         };
+        Self::disown_image(&*directory)?;
         Self::create_with(directory, identity, state)
     }
 
@@ -167,9 +169,8 @@ impl Volume {
         state: State,
     ) -> io::Result<Self> {
         let size_bytes = state.size_bytes;
-        // Only an image that comes with its recovery point is known to be as its last copy left it.
+        // Only an image that comes with its recovery point stays as its last copy left it.
         if state.point.is_none() {
-            Checksums::forget(&*directory)?;
             remove_history(&*directory)?;
         }
         stored_backups::distrust(&*directory)?;
@@ -424,8 +425,9 @@ impl Volume {
     }
 
     /// Stops all work on the image of a copy that an evacuation has retired, and makes it durable, so that its
-    /// host may be powered off. Nothing may write to the copy any more. It blocks.
-    pub fn sync_retired(&self) -> io::Result<()> {
+    /// host may be powered off. Nothing may write to the copy any more. A former owner gives the checkpoint that its cutover
+    /// has `handed_over`, from which an [heir](Heritage) can then resume. It blocks.
+    pub fn sync_retired(&self, handed_over: Option<Checkpoint>) -> io::Result<()> {
         // A standby that has been replaced goes on serving its backups.
         let has_owned = self.epochs().won > Epoch::UNINITIALIZED;
         for opener in [Opener::Owner, Opener::Backup]
@@ -438,7 +440,8 @@ impl Volume {
         let _switching = self.switching.lock();
         self.state.check_open()?;
         self.replica.reset_to_last_point()?;
-        self.image.sync()
+        self.image.sync()?;
+        self.store_parting(handed_over)
     }
 
     /// Stores that this stale copy has all that it ever held, if it has owned the disk and is in no doubt. It blocks.

@@ -88,6 +88,10 @@ impl Volume {
             checkpoint: succession.checkpoint,
             ..State::default()
         };
+        // Only an image that comes with its recovery point is known to be as its last copy left it.
+        if state.point.is_none() {
+            Self::disown_image(&*directory)?;
+        }
         Self::create_with(directory, identity, state)
     }
 }

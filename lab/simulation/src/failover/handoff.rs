@@ -44,11 +44,11 @@ impl Cluster {
                 return stream.commands.push_back(Command::Prepare {
                     operation: id,
                     from: attempt.from,
-                    others: other_copies(&owner.record, attempt).unwrap_or_default(),
+                    others: other_copies(&owner.record, attempt, &[]).unwrap_or_default(),
                 });
             }
             (HandoffOperation::CutOver { attempt, .. }, Some(stream)) => {
-                match cutover_for(volume, &owner.record, attempt) {
+                match cutover_for(volume, &owner.record, attempt, &[]) {
                     Ok((cutover, _standby_seed)) => {
                         return stream.commands.push_back(Command::CutOver {
                             operation: id,

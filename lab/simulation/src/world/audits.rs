@@ -17,7 +17,7 @@ impl World {
                 VerifyAction::Wait => {}
                 VerifyAction::Read(reader) => self.always(peer, |it| it.unhashed = Some(reader)),
                 VerifyAction::Finish(result) => {
-                    return result.vouches_for_peer(VerifyMode::Audit, self.owner.size_bytes);
+                    return result.vouches_for_peer(VerifyMode::Audit);
                 }
             }
             self.hash_step(peer);

@@ -147,7 +147,8 @@ impl World {
                 let command = Command::Prepare {
                     operation: id,
                     from: attempt.from,
-                    others: other_copies(&self.known_record, attempt).unwrap_or_default(),
+                    others: other_copies(&self.known_record, attempt, &self.departed())
+                        .unwrap_or_default(),
                 };
                 self.queue_command(attempt, command)
                     .err()
@@ -204,7 +205,12 @@ impl World {
     }
 
     fn queue_cutover(&mut self, operation: u64, attempt: Attempt) -> Result<(), HandoffAbort> {
-        let (cutover, standby_seed) = cutover_for(&self.owner.volume, &self.known_record, attempt)?;
+        let (cutover, standby_seed) = cutover_for(
+            &self.owner.volume,
+            &self.known_record,
+            attempt,
+            &self.departed(),
+        )?;
         self.owner.agent.standby_seed = standby_seed;
         self.queue_command(attempt, Command::CutOver { operation, cutover })
     }

@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
-use tidewater_mirror::{Error, ProtocolError, SendAllowance, VerifyAction};
+use tidewater_mirror::{Error, ProtocolError, SendAllowance, VerifyAction, VerifyMode};
 use tidewater_ownership::{Change, CopyId, DiskId, DiskRecord, Event, Mode, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, ByteRange, Staged, Volume, WriteOp};
@@ -276,6 +276,7 @@ impl World {
     /// Opens a stream to `peer`, unless there is one, a host is down or the peer refuses it.
     pub fn connect(&mut self, peer: Peer) {
         if self.streams[peer as usize].is_none() && self.is_up(peer) {
+            self.bequeath_record(peer);
             let epoch = self.owner.volume.epochs().won;
             self.raise(Some(peer), Event::Connected(epoch));
             let Host {
@@ -468,7 +469,8 @@ impl World {
         let now = self.now;
         let allowance = self.allowance;
         let stream = self.stream(peer).filter(|it| !it.has_sent_cutover());
-        if let Some(mode) = stream.and_then(|it| it.verifying) {
+        let owed = stream.and_then(|it| it.outbound.owes_audit().then_some(VerifyMode::Audit));
+        if let Some(mode) = owed.or(stream.and_then(|it| it.verifying)) {
             self.on_stream(peer, |stream| {
                 match stream
                     .outbound
@@ -476,6 +478,7 @@ impl World {
                 {
                     VerifyAction::Wait => {}
                     VerifyAction::Read(reader) => stream.unhashed = Some(reader),
+                    VerifyAction::Finish(_) if owed.is_some() => {}
                     VerifyAction::Finish(comparison) => {
                         let excused = std::mem::take(&mut stream.unreadable_blocks);
                         let different = comparison.bytes_different / tidewater_volume::BLOCK_BYTES;

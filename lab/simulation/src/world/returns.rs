@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_ownership::{Change, CopyId, Event, Mode};
-use tidewater_volume::Volume;
 use tidewater_volume::storage::{Directory, RESERVE_FILE};
+use tidewater_volume::{CHECKSUM_FILES, Volume};
 
 use super::{Peer, SavedState, World, new_copy};
 use crate::disk::{Fault, IMAGE, SavedImage};
@@ -78,7 +78,8 @@ impl World {
             host.disk.arm(Fault::PowerCut, operations);
         }
         if !host.disk.is_down() {
-            tolerate(host.volume.sync_retired());
+            let seed = (host.agent.standby_seed).filter(|it| it.successor == host.copy());
+            tolerate(host.volume.sync_retired(seed.map(|it| it.checkpoint)));
         }
         match self.mishap.take() {
             Some(Mishap::Rot(offset)) => host.disk.rot(offset),
@@ -109,19 +110,42 @@ impl World {
         } else {
             Some(Arc::clone(&host.volume))
         };
-        if let Some(volume) = retired {
-            tolerate(volume.close());
-        }
-        trace!("  the {peer:?} takes over an image");
+        let size_bytes = self.owner.size_bytes;
+        let heritage =
+            (retired.filter(|it| it.close().is_ok())).and_then(|it| it.heritage(size_bytes));
+        trace!("  the {peer:?} takes over an image, with {heritage:?}");
         // A real replica has a directory of its own.
         for (name, _) in host.disk.list() {
-            if name != *IMAGE && name != *RESERVE_FILE {
+            let is_passed_on = heritage.is_some() && CHECKSUM_FILES.iter().any(|it| name == **it);
+            if name != *IMAGE && name != *RESERVE_FILE && !is_passed_on {
                 host.disk.remove(&name).expect("the disk is sound");
             }
         }
-        let when_retired = host.when_retired.take();
-        *host = Host::install(host.disk.clone(), successor, self.owner.size_bytes, false);
-        host.when_retired = when_retired;
+        host.disk.sync().expect("the disk is sound");
+        let (disk, when_retired) = (host.disk.clone(), host.when_retired.take());
+        let predecessor = host.predecessor.or(Some(host.copy()));
+        *host = match heritage {
+            Some(heritage) => Host::inherit(disk, successor, size_bytes, heritage, self.has_faults),
+            None => Host::install(disk, successor, size_bytes, false),
+        };
+        (host.when_retired, host.predecessor) = (when_retired, predecessor);
+    }
+
+    /// Returns the retired copies whose heirs have yet to be sent anything.
+    pub(super) fn departed(&self) -> Vec<CopyId> {
+        self.peers.iter().filter_map(|it| it.predecessor).collect()
+    }
+
+    /// Does what an owner does before its first stream to an heir.
+    pub(super) fn bequeath_record(&mut self, peer: Peer) {
+        let (heir, owner) = (&mut self.peers[peer as usize], &self.owner.volume);
+        let retired = heir.predecessor.take();
+        if let Some((retired, tracker)) = retired.zip(owner.tracker()) {
+            let others = tracker.peer_trackers().into_iter().map(|it| it.peer());
+            let kept = Vec::from_iter(others.filter(|it| *it != retired).chain([heir.copy()]));
+            tolerate(owner.track(|it| it.bequeath_backlog(retired, heir.copy())));
+            tolerate(owner.track_only(&kept));
+        }
     }
 
     /// Returns whether `peer` is part of a move or a handoff, and so cannot be replaced now.

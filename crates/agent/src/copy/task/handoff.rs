@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::CopyTask;
 use crate::context::sleep_with_jitter;
 use crate::copy::audit::renew_check;
+use crate::copy::change_records;
 use crate::copy::handle::{LocalCopy, OutgoingMove};
 use crate::export::second_writers;
 use crate::peer::{newcomers, reach};
@@ -287,7 +288,7 @@ async fn check_guests(
 fn other_copies(copy: &LocalCopy, attempt: Attempt) -> Result<OtherCopies, HandoffAbort> {
     let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
-    Ok(OtherCopies::of(&record, job))
+    Ok(change_records::other_copies(&copy.context, &record, job))
 }
 
 /// Waits for the requests that are inside the closed gate, and applies the staged writes.

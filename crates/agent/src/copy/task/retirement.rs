@@ -18,7 +18,9 @@ impl CopyTask {
             if self.is_evacuated() {
                 self.inbound.end().await;
                 let volume = Arc::clone(&self.copy.volume);
-                if let Err(error) = unblock(move || volume.sync_retired()).await {
+                let seed = (self.copy.standby_seed()).filter(|it| it.successor == self.copy.id());
+                let sync = move || volume.sync_retired(seed.map(|it| it.checkpoint));
+                if let Err(error) = unblock(sync).await {
                     tracing::warn!(%error, "cannot make the image of a retired copy durable");
                 }
             }

@@ -225,7 +225,7 @@ impl<'a> ControlLoop<'a> {
                 while let Some(mode) = self.verification_mode(outbound, now) {
                     let action = outbound.verify(mode, now, unix_millis, &allowance)?;
                     self.advance_verification(mode, action);
-                    if !self.verifying.is_empty() {
+                    if !self.verifying.is_empty() || outbound.owes_audit() {
                         break;
                     }
                 }
@@ -351,7 +351,9 @@ impl<'a> ControlLoop<'a> {
 
     /// Returns the mode of the verification that is running, or else of the one that is to begin now.
     fn verification_mode(&mut self, outbound: &mut Outbound, now: Instant) -> Option<VerifyMode> {
-        if self.verifying.is_empty() {
+        if outbound.owes_audit() {
+            return Some(VerifyMode::Audit);
+        } else if self.verifying.is_empty() {
             let mut modes = self.to_verify.iter().map(|(mode, _)| *mode);
             let next = modes.find(|mode| outbound.may_begin_verification(*mode, now))?;
             (self.verifying).extend(self.to_verify.extract_if(.., |(mode, _)| *mode == next));
@@ -376,7 +378,7 @@ impl<'a> ControlLoop<'a> {
             }
             VerifyAction::Finish(comparison) => {
                 let mirror = self.stream.mirror;
-                if comparison.vouches_for_peer(mode, mirror.volume.size_bytes()) {
+                if comparison.vouches_for_peer(mode) {
                     mirror.stats.lock().checked_at = Some(Instant::now());
                 }
                 for (_, done) in self.verifying.drain(..) {
@@ -456,8 +458,11 @@ impl<'a> ControlLoop<'a> {
         let mirror = self.stream.mirror;
         let resume_state = outbound.resume_state();
         let is_mirroring = outbound.is_mirroring_whole_disk();
-        let bytes_remaining = outbound.bytes_remaining();
-        let (is_comparing, is_copied) = (outbound.is_comparing(), outbound.is_copied());
+        let unread = outbound.inspection().filter(|_| outbound.owes_audit());
+        let bytes_remaining =
+            (outbound.bytes_remaining()).max(unread.map_or(0, |it| it.bytes_left));
+        let is_comparing = outbound.is_comparing() || unread.is_some();
+        let is_copied = outbound.is_copied();
         let is_scanned = outbound.peer_tracker().backlog().unscanned().is_empty();
         let is_sending_instants = outbound.is_sending_instants();
         let is_ready_for_cut = is_sending_instants && outbound.is_ready_for_cut();

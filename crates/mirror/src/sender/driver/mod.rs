@@ -118,6 +118,10 @@ impl Mirror {
             .map_err(io::Error::from)?;
         let mut hello = match first?.0 {
             Reply::Hello(hello) => hello,
+            Reply::HelloOfHeir(hello) => ReceiverHello {
+                is_heir: true,
+                ..hello
+            },
             other => return Err(failure(other)),
         };
         hello.bytes_received = hello.bytes_received.max(self.stats.lock().bytes_sent);

@@ -37,8 +37,8 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::{CopyId, Cut, Sequence};
 use tidewater_volume::{
-    Backlog, BlockSet, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress,
-    Tracker, Volume,
+    AuditState, Backlog, BlockSet, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs,
+    StandbyProgress, Tracker, Volume,
 };
 
 use self::checkpoints::{Checkpoints, highest_used_number};
@@ -170,6 +170,8 @@ pub struct Outbound {
     preparation: Preparation,
     run_up: RunUp,
     verification: Option<Verification>,
+    /// See [`ReceiverHello::open_id`].
+    peers_open_id: u64,
     scrub_rest: scrub_rest::ScrubRest,
     /// Set while the peer is known to differ.
     sparing: Option<Sparing>,
@@ -235,8 +237,9 @@ impl Outbound {
         let mut shared = None;
         let (tracker, peer_tracker) = volume.track(|tracker| {
             let resumable = tracker.peer_tracker(peer).filter(|own| {
-                let ours = own.backlog().resume_state();
-                hello.checkpoint.is_some_and(|theirs| ours.covers(&theirs))
+                let backlog = own.backlog();
+                let is_covered = |theirs| backlog.resume_state().covers(&theirs);
+                backlog.audit != AuditState::Failed && hello.checkpoint.is_some_and(is_covered)
             });
             shared = hello.checkpoint.filter(|_| resumable.is_some());
             let peer_tracker = match resumable {
@@ -264,6 +267,11 @@ impl Outbound {
 
         let mut backlog = peer_tracker.backlog();
         backlog.rewind();
+        if !hello.is_heir || shared.is_none() {
+            backlog.audit = AuditState::Unasked;
+        } else if backlog.audit != AuditState::Passed(hello.open_id) {
+            backlog.audit = AuditState::Owed;
+        }
         expect_within(&hello.early_blocks, &backlog)?;
         hello.early_blocks.iter().for_each(|run| backlog.mark(*run));
         let uncounted = hello
@@ -318,6 +326,7 @@ impl Outbound {
             preparation: Preparation::Done,
             run_up: RunUp::default(),
             verification: None,
+            peers_open_id: hello.open_id,
             scrub_rest: Default::default(),
             sparing: None,
             unmended: BlockSet::default(),
@@ -458,13 +467,14 @@ impl Outbound {
         // A first pass that compares hashes leaves the blocks that differ to the second.
         let has_sent_differences = !resume_state.compare || resume_state.passes > 2;
         resume_state.durable_cursor == backlog.unscanned().end
+            && !backlog.owes_audit()
             && (has_sent_differences || !backlog.has_blocks_to_copy())
     }
 
     /// Returns whether the first pass is over, and the guest's writes are being mirrored.
     pub(crate) fn is_mirroring_whole_disk(&self) -> bool {
         let backlog = self.peer_tracker.backlog();
-        backlog.is_mirroring() && backlog.unscanned().is_empty()
+        backlog.is_mirroring() && backlog.unscanned().is_empty() && !backlog.owes_audit()
     }
 
     /// Returns whether a planning round would copy blocks, if the rate limits allowed it.
@@ -481,6 +491,7 @@ impl Outbound {
             .as_ref()
             .is_none_or(|standby| standby.has_sealed_point && !standby.is_catching_up);
         backlog.is_mirroring()
+            && !backlog.owes_audit()
             && !backlog.has_blocks_to_copy()
             && !backlog.has_open_copy_batches()
             && has_point

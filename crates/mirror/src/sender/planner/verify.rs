@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Instant;
 
-use tidewater_volume::{Backlog, Runs};
+use tidewater_volume::{AuditState, Backlog, Runs};
 
 use super::in_flight::AckAction;
 use super::sparing::Sparing;
@@ -41,7 +41,7 @@ impl Outbound {
                 _ => Verification::new(scanned, mode, unix_millis),
             });
         }
-        if let Some(comparison) = self.take_result() {
+        if let Some(comparison) = self.take_result()? {
             return Ok(VerifyAction::Finish(comparison));
         }
         // The pre-sync of a handoff goes first. A step would add a checkpoint to each of its
@@ -58,7 +58,7 @@ impl Outbound {
             // point to compare.
             self.plan_round_then(now, unix_millis, allowance, None, true, Self::plan_step)?;
         }
-        if let Some(comparison) = self.take_result() {
+        if let Some(comparison) = self.take_result()? {
             return Ok(VerifyAction::Finish(comparison));
         }
         let needs_step = self
@@ -86,17 +86,40 @@ impl Outbound {
         })
     }
 
-    /// Ends the verification, if it has a result.
-    fn take_result(&mut self) -> Option<Comparison> {
-        let comparison = self.verification.as_ref()?.result()?;
-        if self.verification.take()?.inspection().is_some() {
+    /// Whether the peer has an inherited image that has yet to pass an audit. The caller must then keep calling
+    /// [`Outbound::verify`] for one, and for no other verification.
+    pub fn owes_audit(&self) -> bool {
+        self.peer_tracker.backlog().owes_audit()
+    }
+
+    /// Ends the verification, if it has a result. An heir that has failed its audit ends the stream, so that the next
+    /// begins a first pass.
+    fn take_result(&mut self) -> io::Result<Option<Comparison>> {
+        let result = |it: &Verification| Some((it.result()?, it.mode, it.inspection()));
+        let Some((comparison, mode, inspection)) = self.verification.as_ref().and_then(result)
+        else {
+            return Ok(None);
+        };
+        self.verification = None;
+        if inspection.is_some() {
             self.plan(Message::EndInspection.into(), AckAction::Nothing);
         }
-        Some(comparison)
+        let mut backlog = self.peer_tracker.backlog();
+        if mode == VerifyMode::Audit && backlog.owes_audit() {
+            if !comparison.vouches_for_peer(mode) {
+                backlog.audit = AuditState::Failed;
+                return Err(io::Error::other(
+                    "the old image there has failed its audit, so it is compared in full",
+                ));
+            }
+            backlog.audit = AuditState::Passed(self.peers_open_id);
+            tracing::info!("the old image there has passed its audit");
+        }
+        Ok(Some(comparison))
     }
 
     fn plan_inspection(&mut self, now: Instant) -> AwaitedInspection {
-        let (id, resumes) = (self.in_flight.planned(), false);
+        let (id, resumes) = (self.in_flight.planned(), self.owes_audit());
         self.plan(Message::Inspect { id, resumes }.into(), AckAction::Nothing);
         AwaitedInspection {
             id,

@@ -4,6 +4,7 @@ mod changes;
 mod cuts;
 mod filling;
 mod fold;
+mod heir;
 mod inspection;
 mod lost_blocks;
 #[path = "../../legacy/old_journal/mod.rs"]
@@ -14,6 +15,7 @@ mod replaced;
 mod room;
 mod unproven;
 
+pub(crate) use heir::{INHERITED_FILE, Inherited};
 pub use inspection::Inspection;
 pub use replaced::is_unreadable;
 
@@ -311,7 +313,8 @@ impl Replica {
                 number: 0,
                 position: old.position,
             });
-        })
+        })?;
+        self.forget_inheritance()
     }
 
     /// Notes that the following writes may come from as late as `position`. A copy with a recovery

@@ -69,6 +69,7 @@ impl Backlog {
     /// Whether an instant may be requested, because nothing that is newer could precede it on the stream.
     pub fn may_request_instant(&self) -> bool {
         self.instant.is_none()
+            && !self.owes_audit()
             && !self.is_mirroring()
             && self.unscanned().is_empty()
             && !self.has_open_copy_batches()

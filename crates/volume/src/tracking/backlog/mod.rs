@@ -69,11 +69,26 @@ impl ResumeState {
     pub(crate) fn transferred_to(self, peer: CopyId) -> Self {
         Self {
             peer,
+            compare: true,
             passes: 0,
             bytes_sent: 0,
             ..self
         }
     }
+}
+
+/// How far the audit of a peer has got that has inherited its checkpoint with a retired copy's image.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AuditState {
+    /// The peer needs none, or no stream has heard from it yet.
+    #[default]
+    Unasked,
+    /// The peer may differ in blocks that the backlog lacks.
+    Owed,
+    /// The opening of the peer's copy with this id has passed.
+    Passed(u64),
+    /// No stream may resume from this backlog.
+    Failed,
 }
 
 /// The newest batch that is completely written to the image.
@@ -125,6 +140,8 @@ impl PendingCheckpoint {
 #[derive(Debug)]
 pub struct Backlog {
     resume_state: ResumeState,
+    /// It is not stored, because the peer says on each stream whether it needs an audit.
+    pub audit: AuditState,
     /// The size of the disk in blocks.
     blocks: u64,
     /// The first pass has yet to reach the blocks from this one on, so writes to them need no
@@ -138,7 +155,7 @@ pub struct Backlog {
     sent: BlockSet,
     pending_checkpoints: VecDeque<PendingCheckpoint>,
     /// The number of the newest checkpoint that any stream has begun since this backlog was made.
-    last_checkpoint_number: u64,
+    pub(super) last_checkpoint_number: u64,
     /// Whether an empty batch has advanced the position since the last checkpoint began. Only a
     /// checkpoint tells a move's destination of that.
     has_new_position: bool,
@@ -185,6 +202,7 @@ impl Backlog {
         dirty.clear(BlockRange::new(resume_state.durable_cursor, blocks));
         Self {
             resume_state,
+            audit: AuditState::default(),
             blocks,
             scan_cursor: resume_state.durable_cursor,
             cursor: 0,
@@ -299,8 +317,14 @@ impl Backlog {
     /// so far and the mirror queue.
     pub fn is_consistent(&self) -> bool {
         !self.has_blocks_to_copy()
+            && !self.owes_audit()
             && self.open_copy_batches == 0
             && !self.has_copied_unrecorded_writes()
+    }
+
+    /// Whether the peer must not be taken for a copy of the disk, whatever it has been sent.
+    pub fn owes_audit(&self) -> bool {
+        matches!(self.audit, AuditState::Owed | AuditState::Failed)
     }
 
     /// Whether a closed copy batch may have read part of a batch that has yet to be recorded here.

@@ -66,6 +66,11 @@ impl Backlog {
         self.pack_up_to(self.record_bytes(), blocks, Packer::for_speed())
     }
 
+    /// Like [`Backlog::summary_part`], for a part that is worth a sync of its own.
+    pub(crate) fn large_part(&self, blocks: &mut BlockRange) -> PackedBlocks {
+        self.pack_up_to(8 * self.record_bytes(), blocks, Packer::for_speed())
+    }
+
     /// Returns all the blocks that the peer may lack, apart from those past the scan cursor, unless
     /// they take more than `bytes_max`.
     pub fn unreplicated(&self, bytes_max: usize) -> Option<PackedBlocks> {

@@ -15,7 +15,7 @@ use crate::storage::block_on;
 use crate::tracking::backlog::{AppliedBatch, Backlog, CheckpointDelta, ResumeState};
 use crate::tracking::change_index::Entry;
 use crate::tracking::peer_tracker::PeerTracker;
-use crate::units::{BlockBitmap, PackedBlocks, Runs, block_count};
+use crate::units::{BlockBitmap, BlockRange, PackedBlocks, Runs, block_count};
 
 impl Tracker {
     /// Durably gives `resume_state.peer` a new backlog, in place of any that it had. The backlog
@@ -77,6 +77,32 @@ impl Tracker {
             peer_tracker
         };
         Ok(new.into_iter().map(add).collect())
+    }
+
+    /// Durably gives `heir` the backlog of the peer `retired`, if there is one. Neither may have a stream, and the disk must not grow meanwhile.
+    ///
+    /// The new backlog records every later write before it is given the earlier ones, and gets its checkpoint last.
+    pub fn bequeath_backlog(&self, retired: CopyId, heir: CopyId) -> io::Result<()> {
+        let Some(old) = self.peer_tracker(retired) else {
+            return Ok(());
+        };
+        let complete = old.backlog().resume_state().transferred_to(heir);
+        let unfinished = ResumeState {
+            durable_checkpoint: 0,
+            ..complete
+        };
+        let new = [self.reset_peer_tracker(unfinished, PackedBlocks::default())?];
+        let last_checkpoint_number = old.backlog().last_checkpoint_number();
+        new[0].backlog().last_checkpoint_number = last_checkpoint_number;
+        let mut rest = BlockRange::new(0, complete.durable_cursor);
+        loop {
+            let part = old.backlog().large_part(&mut rest);
+            if rest.is_empty() {
+                crash::point("record-before-heir");
+                return self.store_backlogs(&new, &[(complete, part)]).map(drop);
+            }
+            self.store_backlogs(&new, &[(unfinished, part)])?;
+        }
     }
 
     /// Whether `peer_tracker` has been neither dropped nor replaced.

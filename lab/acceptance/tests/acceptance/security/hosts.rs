@@ -309,6 +309,7 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
     let mut replies = FrameWriter::new(replies);
     let durable = Position::default();
     let welcome = ReceiverHello {
+        is_heir: false,
         checkpoint: None,
         point: None,
         durable,
