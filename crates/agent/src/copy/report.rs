@@ -284,7 +284,10 @@ impl LocalCopy {
             copy,
             epoch: self.volume.epochs().won,
             seeded: stats.has_point,
-            caught_up: status.is_caught_up && !status.is_lost && !stats.is_limping,
+            caught_up: status.is_caught_up
+                && !status.is_lost
+                && !stats.is_limping
+                && !stats.is_sync_overdue,
             lag_seconds: as_of.map(|as_of| suspension::time_between(as_of, now).as_secs_f64()),
             durable: stats.durable,
             open_id: stats.open_id,
