@@ -664,12 +664,19 @@ impl World {
         // Only what is sent after the crash counts.
         for peer in PEERS {
             self.take_copied(peer);
+            self.take_data(peer);
         }
         self.crash(any(&HOSTS), any(&[Fault::Kill, Fault::PowerCut]));
         for peer in PEERS {
             self.converge(peer);
-            for block in self
-                .take_copied(peer)
+            // An heir is audited again, with hashes where the crash has cost it checksums. A first pass would have made it an
+            // ordinary replica.
+            let inherited = self.volume(Some(peer)).replica().inherited();
+            let resent = match inherited.expect("the disk is sound") {
+                Some(_) => self.take_data(peer),
+                None => self.take_copied(peer),
+            };
+            for block in resent
                 .into_iter()
                 .map(BlockRange::covering)
                 .flat_map(BlockRange::numbers)

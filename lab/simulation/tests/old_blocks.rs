@@ -202,6 +202,10 @@ fn a_disk_that_has_grown_and_been_trimmed_comes_back_as_it_is() {
 #[test]
 fn only_the_changes_are_read_although_both_hosts_lose_power_and_the_disk_moves_on() {
     for_both(|mut world, peer| {
+        // No backlog survives a power cut until the owner has once synced its image.
+        let tracker = world.volume(None).tracker().unwrap();
+        tracker.sync_image().unwrap();
+        tracker.record_sync().unwrap();
         leave(&mut world, peer);
         change(&mut world);
         world.crash(None, Fault::PowerCut);

@@ -11,7 +11,7 @@ use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
 use tidewater_volume::storage::{LocalDirectory, OVERWRITTEN_FILES};
 use tidewater_volume::{
     BlockSet, CHECKSUM_FILES, FrozenView, Heritage, Identity, LostMarks, NewImage, Salvage,
-    Succession, Volume, WriteOp, crash, pieces,
+    Succession, UnreadableBlocks, Volume, WriteOp, crash, pieces,
 };
 
 use crate::context::Context;
@@ -151,11 +151,13 @@ impl CopyStore {
         let has_image = pass_on(IMAGE_FILE).is_ok();
         crash::point("heir-after-image");
         pass_on_overwritten(&old, &directory);
-        let pass_on_sums = |name| match pass_on(name) {
+        let pass_on_any = |name| match pass_on(name) {
             Err(error) => error.kind() == io::ErrorKind::NotFound,
             Ok(()) => true,
         };
-        match heritage.filter(|_| has_image && CHECKSUM_FILES.into_iter().all(pass_on_sums)) {
+        // An heir is not sent the marks of lost blocks that it already has.
+        let mut files = CHECKSUM_FILES.into_iter().chain([UnreadableBlocks::FILE]);
+        match heritage.filter(|_| has_image && files.all(pass_on_any)) {
             Some(heritage) => {
                 sync_directory(&directory.0)?;
                 let identity = self.enroll(record, copy)?;
@@ -209,7 +211,7 @@ impl CopyStore {
             if !image.try_exists()? && old_image.try_exists()? {
                 fs::rename(old_image, &image)?;
             }
-            let unreadable = tidewater_volume::UnreadableBlocks::FILE;
+            let unreadable = UnreadableBlocks::FILE;
             if old.0.join(unreadable).try_exists()? {
                 fs::rename(old.0.join(unreadable), directory.0.join(unreadable))?;
             }
@@ -252,8 +254,7 @@ impl CopyStore {
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
             let name = entry.file_name();
-            let is_of_image =
-                name == IMAGE_FILE || name == tidewater_volume::UnreadableBlocks::FILE;
+            let is_of_image = name == IMAGE_FILE || name == UnreadableBlocks::FILE;
             if !is_of_image && OVERWRITTEN_FILES.iter().all(|kept| name != *kept) {
                 fs::remove_file(entry.path())?;
             }

@@ -1,6 +1,7 @@
 //! Evacuations that are returned, and what their hosts may go through in between.
 //!
-//! A return compares hashes, which are a 256th of the data, and sends the blocks that differ.
+//! A return sends the blocks that its owner has recorded, and audits the rest. If it has no such record, it compares hashes,
+//! which are a 256th of the data, and sends the blocks that differ.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -90,27 +91,35 @@ fn ensure_only_changes_are_sent(
     bring_back: impl FnOnce() -> Result<u64>,
 ) -> Result<()> {
     let old = fs::read(cluster.image("db", "ash")?)?;
-    ensure_only_changes_to(old, cluster, bring_back)
+    ensure_only_changes_to(&[old], cluster, bring_back)
 }
 
-/// Like [`ensure_only_changes_are_sent`], for an image on ash that holds `old`.
+/// Like [`ensure_only_changes_are_sent`], for the blocks that differ from any of the `old` contents.
+///
+/// The record of a retired standby begins at its last checkpoint, up to a second before it was retired. If a guest was
+/// writing then, the contents from before that guest began are therefore among them.
 fn ensure_only_changes_to(
-    mut old: Vec<u8>,
+    old: &[Vec<u8>],
     cluster: &Cluster,
     bring_back: impl FnOnce() -> Result<u64>,
 ) -> Result<()> {
     let source = cluster.image("db", &owner(cluster)?)?;
     let source = File::open(source)?;
+    let owner = cluster.node(&owner(cluster)?);
+    let audits = || anyhow::Ok(owner.log()?.matches("has passed its audit").count());
+    let audits_before = audits()?;
     let sent = bring_back()?;
     let new = fs::read(cluster.image("db", "ash")?)?;
-    old.resize(new.len(), 0);
-    let blocks = old.chunks(4096).zip(new.chunks(4096));
-    let changed = blocks.filter(|(old, new)| old != new).count() as u64;
+    let differs = |(number, new): &(usize, &[u8])| {
+        (old.iter()).any(|old| old.chunks(4096).nth(*number).unwrap_or(&[0; 4096]) != *new)
+    };
+    let changed = new.chunks(4096).enumerate().filter(differs).count() as u64;
     let hashes = source.metadata()?.blocks() * 512 / 256;
     let allowed = changed * (4096 + SPAN_BYTES) + hashes + FRAMING_BYTES;
     println!("{sent} of {allowed} bytes were sent, for {changed} blocks that differed");
     ensure!(sent <= allowed, "more than the changes were sent");
-    ensure!(sent >= hashes / 2, "the old image was not compared");
+    let is_checked = sent >= hashes / 2 || audits()? > audits_before;
+    ensure!(is_checked, "the old image was neither compared nor audited");
     Ok(())
 }
 
@@ -124,9 +133,14 @@ fn return_with_only_changes(cluster: &Cluster, id: &str) -> Result<()> {
 }
 
 /// Returns the standby of `db` to its old `image` on ash, which must be sent only what has changed, and promotes it.
-fn return_standby_with_only_changes(cluster: &Cluster, id: &str, image: &Path) -> Result<()> {
+fn return_standby_with_only_changes(
+    cluster: &Cluster,
+    id: &str,
+    image: &Path,
+    before: Vec<u8>,
+) -> Result<()> {
     cluster.wait_until_up()?;
-    ensure_only_changes_to(fs::read(image)?, cluster, || {
+    ensure_only_changes_to(&[before, fs::read(image)?], cluster, || {
         ensure!(return_and_wait(cluster, id)?.moves.is_empty());
         ensure!(standby_host(cluster)? == "ash");
         (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
@@ -277,8 +291,13 @@ fn a_return_is_refused_until_its_evacuation_ends_and_happens_only_once() -> Resu
         cluster.operate(&format!("evacuation show {} --wait", held.id))?;
 
         let old = fs::read(cluster.image("db", "ash")?)?;
-        let rivals = [cluster.begin(&line)?, cluster.begin(&line)?];
-        let returned = return_and_wait(cluster, &held.id)?;
+        let mut orders = None;
+        ensure_only_changes_to(&[old], cluster, || {
+            let rivals = [cluster.begin(&line)?, cluster.begin(&line)?];
+            let (_, returned) = orders.insert((rivals, return_and_wait(cluster, &held.id)?));
+            Ok(returned.moves[0].bytes_sent)
+        })?;
+        let (rivals, returned) = orders.expect("the disk has returned");
         for rival in rivals {
             let (code, answer) = finish(rival)?;
             assert_eq!(
@@ -286,7 +305,6 @@ fn a_return_is_refused_until_its_evacuation_ends_and_happens_only_once() -> Resu
                 (Some(0), Some(&*returned.id))
             );
         }
-        ensure_only_changes_to(old, cluster, || Ok(returned.moves[0].bytes_sent))?;
         ensure_returned(cluster, &guest)?;
         cluster.refusal(&format!("evacuation return {}", returned.id))?;
 
@@ -654,11 +672,12 @@ fn a_standby_returns_with_only_its_changes() -> Result<()> {
                 .cli()
                 .wait_for_standby("db", StandbyState::Current)?;
             let image = cluster.image("db", "ash")?;
+            let before = fs::read(cluster.image("db", "cedar")?)?;
             let id = evacuate(cluster, &guest)?;
             cluster.node("ash").restart()?;
             change(cluster, &guest)?;
 
-            return_standby_with_only_changes(cluster, &id, &image)?;
+            return_standby_with_only_changes(cluster, &id, &image, before)?;
             ensure_returned(cluster, &guest)
         })?;
     }
@@ -675,6 +694,7 @@ fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
             fs::hard_link(cluster.image("db", "ash")?, &image)?;
             cluster.cli().standby_add("db", &["--to", "cedar"])?;
             (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+            let before = fs::read(&image)?;
             let id = match is_guest_busy {
                 true => evacuate(cluster, &guest)?,
                 false => cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id,
@@ -682,7 +702,7 @@ fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
             cluster.node("ash").restart()?;
             change(cluster, &guest)?;
 
-            ensure_only_changes_to(fs::read(image)?, cluster, || {
+            ensure_only_changes_to(&[before, fs::read(image)?], cluster, || {
                 // The data goes to ash as to a standby, whose connection ends with the handoff.
                 cluster.wait_until_up()?;
                 cluster.operate(&format!("evacuation return {id} --hold"))?;
@@ -733,13 +753,14 @@ fn a_return_goes_ahead_of_a_preparation_of_the_host_that_it_leaves() -> Result<(
             }
             let copys_host = if is_standby { standby_host } else { owner };
             let image = cluster.image("db", "ash")?;
+            let before = fs::read(cluster.image("db", first_owner)?)?;
             let id = evacuate(cluster, &guest)?;
             let away = copys_host(cluster)?;
             cluster.operate(&format!("evacuate --host {away} --prepare --wait"))?;
             change(cluster, &guest)?;
 
             match is_standby {
-                true => return_standby_with_only_changes(cluster, &id, &image)?,
+                true => return_standby_with_only_changes(cluster, &id, &image, before)?,
                 false => return_with_only_changes(cluster, &id)?,
             }
             ensure_returned(cluster, &guest)

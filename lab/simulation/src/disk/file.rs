@@ -177,7 +177,7 @@ impl File for Handle {
         if result.is_ok() {
             self.store(data, offset);
             self.make_readable(offset..end);
-        } else if was_up {
+        } else if was_up && offset < end {
             let reached = fastrand::u64(offset..end) / SECTOR_BYTES * SECTOR_BYTES;
             self.with(|inode| inode.write(&data[..index(reached.saturating_sub(offset))], offset));
         }

@@ -121,7 +121,7 @@ impl World {
                 host.disk.remove(&name).expect("the disk is sound");
             }
         }
-        host.disk.sync().expect("the disk is sound");
+        let heritage = heritage.filter(|_| host.disk.sync().is_ok());
         let (disk, when_retired) = (host.disk.clone(), host.when_retired.take());
         let predecessor = host.predecessor.or(Some(host.copy()));
         *host = match heritage {
