@@ -74,6 +74,7 @@ pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
 pub use volume::{
-    Activity, ChangedBlocks, Heritage, Migration, MissingWrites, OpenBackup, Staging, Succession, Volume,
+    Activity, ChangedBlocks, Heritage, Migration, MissingWrites, OpenBackup, Staging, Succession,
+    Volume,
 };
 pub use write_op::WriteOp;
