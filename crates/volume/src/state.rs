@@ -15,7 +15,7 @@ use tidewater_ownership::{
 use tidewater_version::FILE_FORMAT;
 
 use crate::error::{Corruption, VolumeError};
-use crate::provenance::{Caches, ImageStamp};
+use crate::provenance::{Caches, ImageStamp, Verdict};
 pub(crate) use crate::storage::IDENTITY_FILE;
 use crate::storage::{Directory, Slot, Witness, Word, reuse_or_create};
 
@@ -104,7 +104,7 @@ pub(crate) struct State {
     /// A value that the image's sync counter has durably reached, or 0 if it never had one.
     pub sync_counter: u64,
     /// The highest position from which an owner has sent data straight into the image. Like that
-    /// data, it is durable only from the next checkpoint on.
+    /// data, it is durable only from the next checkpoint on. An owner that distrusts its image raises it too.
     pub reached: Position,
 }
 
@@ -263,12 +263,12 @@ impl StateFile {
         slot.store_anywhere(directory, name, &stored)
     }
 
-    /// Opens the file, and renews its stamp. Call this before the image is opened. `limit_of_trust` is shown what the file
-    /// held, and returns the position after which the image may lack writes, if there is one.
+    /// Opens the file, and renews its stamp. Call this before the image is opened. `judge` is shown what the file
+    /// held, and says how far the image is trusted.
     pub(crate) fn open(
         directory: &Arc<dyn Directory>,
         identity: &Identity,
-        limit_of_trust: impl FnOnce(&StoredState) -> io::Result<Option<Position>>,
+        judge: impl FnOnce(&StoredState) -> io::Result<Verdict>,
     ) -> io::Result<Self> {
         let (
             mut slot,
@@ -304,7 +304,16 @@ impl StateFile {
             witness: &witness,
             caches,
         };
-        if let Some(position) = limit_of_trust(&stored)? {
+        let verdict = judge(&stored)?;
+        if let Some(position) = verdict.trusted_up_to {
+            // An owner shows that it is behind by knowing of more than it claims, even if its guest has never written.
+            if verdict.has_unknown_image {
+                let sequence = position.sequence.next();
+                state.reached = state.reached.max(Position {
+                    sequence,
+                    ..position
+                });
+            }
             stamp = ImageStamp::TrustedUpTo(position);
             state.cache = Cache::Lost;
         }

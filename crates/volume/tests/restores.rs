@@ -231,6 +231,31 @@ fn an_older_image_that_is_written_over_a_killed_owners_without_truncation_is_not
 }
 
 #[test]
+fn an_owner_that_has_stored_no_write_shows_that_it_distrusts_an_overwritten_image() {
+    for (script, is_behind) in [("cp backup/image host", true), ("chmod -R g+r host", false)] {
+        let site = Site {
+            folder: tempfile::tempdir().unwrap(),
+            reached: Position::default(),
+        };
+        site.run("mkdir host backup");
+        let directory = Arc::new(LocalDirectory(site.folder.path().join("host")));
+        win(
+            &Volume::create(directory, &common::identity(), 1 << 20).unwrap(),
+            1,
+        );
+        site.run(&format!("cp host/image backup; {script}"));
+
+        for _ in 0..2 {
+            let owner = site.open();
+            assert_eq!(
+                owner.highest_known_position() > owner.vouched_position(),
+                is_behind
+            );
+        }
+    }
+}
+
+#[test]
 fn a_log_that_was_copied_last_vouches_for_no_older_image() {
     let site = Site::new(true, "cp -a host/state backup", End::Killed);
 

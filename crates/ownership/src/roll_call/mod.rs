@@ -342,7 +342,8 @@ impl DiskRecord {
         // Answers come in any order, and the first candidate is the one that an alert suggests.
         candidates.sort_by_key(|answer| {
             let is_owner = answer.location == self.owner;
-            (answer.position, is_owner, &answer.location.host)
+            let is_sure = !answer.distrusts_its_image();
+            (answer.position, is_sure, is_owner, &answer.location.host)
         });
         candidates.reverse();
         candidates

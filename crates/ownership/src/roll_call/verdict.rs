@@ -236,13 +236,16 @@ impl DiskRecord {
         };
         let is_behind = epoch < self.known_epoch()
             || self.witnesses(owner, call).any(has_later_epoch)
-            || (self.doubts(owner) && owner.distrusts_its_image())
             || (self.doubts(owner) && owner.position < self.known_position(owner, call));
         if is_behind {
             return Some(Obstacle::Behind(owner.location.host.clone()));
         }
         if let Some(unreadable) = self.unreadable_copy(call) {
             return Some(unreadable);
+        }
+        // A copy that cannot be opened may be the true owner, so this comes second.
+        if self.doubts(owner) && owner.distrusts_its_image() {
+            return Some(Obstacle::Behind(owner.location.host.clone()));
         }
         // The successor may have passed the disk on to the very machine that was lost together with
         // the registry. An operator who has started this owner has accepted that already.

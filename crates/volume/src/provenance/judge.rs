@@ -74,7 +74,7 @@ pub(crate) enum Fit {
     RolledBack,
 }
 
-/// What follows from the [`Evidence`]. The first three fields do not depend on the part that takes an open image.
+/// What follows from the [`Evidence`]. The first four fields do not depend on the part that takes an open image.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Verdict {
     /// What has happened to the files.
@@ -84,6 +84,8 @@ pub(crate) struct Verdict {
     pub writes: FileHistory,
     /// The position after which an owner's image may lack writes, if there is one.
     pub trusted_up_to: Option<Position>,
+    /// Whether that image may also lack what the copy had when its epoch began.
+    pub has_unknown_image: bool,
     pub fit: Fit,
     /// Whether an orderly close has left the image as it is.
     pub is_as_closed: bool,
@@ -157,6 +159,7 @@ pub(crate) fn judge(evidence: &Evidence) -> Verdict {
         files,
         writes,
         trusted_up_to,
+        has_unknown_image: evidence.has_unknown_image(),
         fit,
         is_as_closed,
         lacks_write,
@@ -263,31 +266,38 @@ impl Evidence {
         !self.is_in_place && (is_left_alone || are_same_files || were_closed_together)
     }
 
+    /// A replica whose files were replaced is compared with its owner instead.
+    fn is_replaced_owner(&self) -> bool {
+        let owns_image = self.has_owned() && (!self.is_in_place || self.is_image_put_back());
+        self.writes() == FileHistory::Replaced && owns_image
+    }
+
+    /// Whether this opening has found an owner's image that may be from any earlier time.
+    fn has_unknown_image(&self) -> bool {
+        let was_open = self.state.cache != Cache::Empty;
+        let is_unstamped = self.predates_stamps && self.closing.has_same_time != Some(true);
+        let is_unknown = is_unstamped || self.stamp.shows_other_image();
+        // With a sync standby, a mere `chown` is reason enough, because a needless rebuild needs no operator.
+        self.is_replaced_owner()
+            && ((was_open && (self.fingerprint.has_other_image || self.has_sync_standby))
+                || self.is_image_put_back()
+                || (is_unknown && self.stamp.trusted_up_to.is_none()))
+    }
+
     fn limit_of_trust(&self) -> Option<Position> {
         let Self { state, stamp, .. } = *self;
-        // A replica whose files were replaced is compared with its owner instead.
-        let owns_image = self.has_owned() && (!self.is_in_place || self.is_image_put_back());
-        if self.writes() != FileHistory::Replaced || !owns_image {
-            return None;
+        if self.has_unknown_image() {
+            return Some(Position {
+                epoch: state.epochs.won,
+                sequence: Sequence::ZERO,
+            });
         }
-        let no_write = Position {
-            epoch: state.epochs.won,
-            sequence: Sequence::ZERO,
-        };
-        let was_open = state.cache != Cache::Empty;
-        // With a sync standby, a mere `chown` is reason enough, because a needless rebuild needs no operator.
-        if was_open && (self.fingerprint.has_other_image || self.has_sync_standby) {
-            return Some(no_write);
-        }
-        let is_unknown_image = (self.predates_stamps && self.closing.has_same_time != Some(true))
-            || stamp.shows_other_image();
-        match stamp.trusted_up_to {
-            _ if self.is_image_put_back() => Some(no_write),
-            Some(position) => Some(position),
-            None if is_unknown_image => Some(no_write),
-            // The log may have been copied last, and the stamp says nothing of the batches that only it has.
-            None => (was_open && stamp.has_new_attributes).then(|| state.position()),
-        }
+        // The log may have been copied last, and the stamp says nothing of the batches that only it has.
+        let may_lack_logged = state.cache != Cache::Empty && stamp.has_new_attributes;
+        (stamp
+            .trusted_up_to
+            .or(may_lack_logged.then(|| state.position())))
+        .filter(|_| self.is_replaced_owner())
     }
 }
 

@@ -42,7 +42,7 @@ pub(super) fn open_files(
                 stored.witness.set(word, 0);
             }
         }
-        Ok(verdict.trusted_up_to)
+        Ok(verdict)
     })?;
     Ok((Arc::new(state), doubt, evidence))
 }
