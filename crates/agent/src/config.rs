@@ -84,13 +84,6 @@ pub struct Config {
     /// proportion to the disks that it owns]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,
-    // Off by default. Commits into holes are then 2.3 times as fast. It is off because those to written blocks were
-    // a fifth slower, and because one bad sector then stops the disk (review 1045). Turn it on if guests mostly
-    // commit into the holes of thin disks. See journal/one-log.md.
-    /// Give a disk with no replica a log while its guest keeps flushing small writes. That speeds up writes to
-    /// holes, but after a crash its image may lack flushed writes until the agent has started
-    #[arg(long, env = "TIDEWATER_LOG_COMMITS")]
-    pub log_commits: bool,
     // Off by default. A trial then needs no second drive. It is off because such a drive can lose guests' writes.
     // Turn it on only if the disks do not matter. See journal/limits.md.
     /// Raise no alert about a drive with a volatile cache that other programs write to, although one failed flush

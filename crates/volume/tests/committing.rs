@@ -47,7 +47,7 @@ fn committing_owner(folder: &Path) -> Arc<Volume> {
     commit(&volume, 0, 1);
     volume.bump_durable_sequence().unwrap();
     volume.run_trackers_in_background();
-    volume.log_commits();
+    volume.allow_newest_format();
     while !volume.is_tracked() {
         // No sample of zeroes can tell the image from an empty one.
         commit(&volume, 1, 0);

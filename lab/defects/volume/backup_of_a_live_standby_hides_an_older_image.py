@@ -23,7 +23,6 @@ def commit(value: int) -> None:
     time.sleep(12)
 
 
-del rig.ENV["TIDEWATER_LOG_COMMITS"]
 rig.start()
 buffers.create_disk()
 rig.tw("standby add db --to birch --sync")

@@ -30,7 +30,6 @@ def stop_agent() -> None:
     assert rig.agents["ash"]["p"].wait() == 0
 
 
-del rig.ENV["TIDEWATER_LOG_COMMITS"]
 rig.start()
 buffers.create_disk()
 if "standby" in sys.argv:

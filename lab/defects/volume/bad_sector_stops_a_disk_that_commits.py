@@ -1,5 +1,5 @@
 """A disk has no replica and no backup, and its guest commits, so it has a log. One write meets a sector that the drive cannot write. Writes
-to other blocks must go on, as they do in `control`, where the guest has not been committing. In `default` the agent lacks --log-commits.
+to other blocks must go on, as they do in `control`, where the guest has not been committing. In `default` it makes 200 commits, whether or not they start a log.
 In `part` the write covers only one sector of its block, and `xfs` after that gives the drive a file system that can share blocks."""
 
 import sys
@@ -8,8 +8,6 @@ import buffers
 import drive
 import rig
 
-if sys.argv[1:] == ["default"]:
-    del rig.ENV["TIDEWATER_LOG_COMMITS"]
 ash = drive.Drive("ash", kind="xfs" if "xfs" in sys.argv else "ext4")
 rig.start()
 directory = buffers.create_disk()

@@ -10,7 +10,6 @@ import drive
 import rig
 
 FILLER = "/dev/shm/filler"
-rig.ENV["TIDEWATER_LOG_COMMITS"] = "true"
 
 
 def use_own_memory(size: str = "32M") -> None:

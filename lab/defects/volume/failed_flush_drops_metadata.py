@@ -20,7 +20,6 @@ import rig
 import units
 
 damage, remedy = sys.argv[1:3]
-rig.ENV.pop('TIDEWATER_LOG_COMMITS', None)
 ash = drive.Drive('ash', kind='xfs' if 'xfs' in sys.argv else 'ext4')
 systemd = units.of_agent('ash')
 rig.start(names=['ash'])

@@ -39,7 +39,6 @@ def has_in_image(value: int) -> bool:
         return file.read(1)[0] == value
 
 
-del rig.ENV["TIDEWATER_LOG_COMMITS"]
 newest = rig.BIN
 if "unstamped" in sys.argv:
     rig.BIN = releases.version_9_binary()

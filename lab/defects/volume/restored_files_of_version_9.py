@@ -14,7 +14,6 @@ import rig
 IS_CONTROL = "control" in sys.argv
 SAMPLE = Path(__file__).resolve().parents[2] / f"formats/samples/14f354d1-restored{'-control' * IS_CONTROL}.tar.xz"
 
-del rig.ENV["TIDEWATER_LOG_COMMITS"]
 drive.sh(f"tar --extract --no-same-owner --file {SAMPLE} --directory {rig.ROOT}")
 rig.start()
 found = []

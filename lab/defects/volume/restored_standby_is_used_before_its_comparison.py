@@ -26,7 +26,6 @@ def commit(value: int) -> None:
     time.sleep(12)
 
 
-del rig.ENV["TIDEWATER_LOG_COMMITS"]
 rig.start()
 controller = rig.procs[0]
 buffers.create_disk()

@@ -1,9 +1,8 @@
-//! Gives a disk that has no replica a log, for as long as its guest commits. This is off by default.
+//! Gives a disk that has no replica a log, for as long as its guest commits.
 //!
-//! A *commit* is a flush that follows only a little data. Through the log it takes two small writes in place, whereas
-//! the image needs a write, a sync, and for a hole the file system's journal too. For anything else the image
-//! alone is faster, and needs no space, memory or thread. It is also faster for commits to written blocks of a
-//! drive whose flushes are cheap, which are not told apart yet. `journal/one-log.md` has the figures.
+//! A *commit* is a flush that follows only a little data. Through the log it takes one small durable write in place, whereas
+//! the image needs a write, a sync, and for a hole the file system's journal too. A move then changes nothing for that guest.
+//! For anything else the image alone is faster, and needs no space, memory or thread. `journal/one-flush.md` has the figures.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -17,7 +16,7 @@ use crate::storage::{Worker, on_blocking_thread};
 
 /// The log starts after this many commits within [`PAUSE`]. Starting and stopping it cost about a dozen
 /// syncs, for few of which the guest waits. The constants here are judgements.
-const COMMITS_MIN: u64 = 8;
+const COMMITS_MIN: u64 = 32;
 /// The log stops after this long without a commit.
 const PAUSE: Duration = Duration::from_secs(3);
 /// It also stops once the guest has written this much without a commit.
@@ -28,7 +27,6 @@ const SETTLE_INTERVAL: Duration = Duration::from_secs(1);
 /// What a volume knows of its guest's commits.
 #[derive(Debug, Default)]
 pub(super) struct Commits {
-    may_log: AtomicBool,
     count: AtomicU64,
     /// When the count was last a multiple of [`COMMITS_MIN`], while the disk had no log.
     counted_at: Mutex<Option<Instant>>,
@@ -53,11 +51,6 @@ impl Commits {
 }
 
 impl Volume {
-    /// Lets the guest's commits start a log from now on.
-    pub fn log_commits(&self) {
-        self.commits.may_log.store(true, Relaxed);
-    }
-
     /// Whether tracking must go on for the sake of the guest's commits.
     pub(super) fn is_committing(&self) -> bool {
         self.commits.keeps_log.load(Relaxed) && !self.gate.is_refusing()
@@ -66,7 +59,8 @@ impl Volume {
     /// Counts a guest's flush, and has the log started if that is due. This waits for no drive.
     pub(crate) fn count_flush(self: &Arc<Self>) {
         self.flushes.fetch_add(1, Relaxed);
-        if !self.commits.may_log.load(Relaxed) {
+        // Without stamps a log would cost each commit a second flush.
+        if !self.state.has_newest_format() {
             return;
         }
         let (commits, written_bytes) = (&self.commits, self.written_bytes.load(Relaxed));

@@ -30,7 +30,6 @@ fn a_lone_disk_keeps_its_commits_and_has_a_log_only_while_they_go_on() -> Result
         return Ok(());
     }
     let hosts = three_hosts()?
-        .args("ash", &["--log-commits"])
         .namespaces()
         .file_systems(FileSystem::Ext4, 512 * MIB);
     run_scenario(hosts.faulty_devices(), |cluster| {

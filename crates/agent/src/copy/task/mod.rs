@@ -100,9 +100,6 @@ pub(crate) fn start(
     if volume.epochs().validity != Validity::Live {
         volume.refuse();
     }
-    if context.config.log_commits {
-        volume.log_commits();
-    }
     let ownership = OwnershipMachine::new(
         volume.identity().copy,
         volume.size_bytes(),
