@@ -80,6 +80,10 @@ pub struct Config {
     /// those that are idle, and at most 6]
     #[arg(long, value_name = "COUNT")]
     pub compression_cpus: Option<u16>,
+    /// The memory for all disks' cached checksums. Each MiB describes 1 GiB of data, and other reads take a second
+    /// request to the drive [default: a sixty-fourth of the host's memory, and at most 1 GiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub checksum_cache: Option<u64>,
     /// Space to set aside under --data and on each --drive, so that a full host can be evacuated [default: in
     /// proportion to the disks that it owns]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]

@@ -27,6 +27,13 @@ pub(crate) async fn keep_trimmed(host: Arc<Host>) {
     }
 }
 
+/// Gives the cache of checksums its budget, which is `bytes` if the operator has chosen that.
+pub(crate) fn limit_checksum_cache(bytes: Option<u64>) {
+    let host = rustix::system::sysinfo();
+    let share_bytes = host.totalram * u64::from(host.mem_unit) / 64;
+    tidewater_volume::set_checksum_cache_bytes(bytes.unwrap_or(share_bytes.min(1 << 30)));
+}
+
 fn trim() {
     #[cfg(target_env = "gnu")]
     // SAFETY: the call touches only memory that is free.

@@ -113,6 +113,7 @@ pub async fn run(
     {
         return Err(Error::Certificate(config.name));
     }
+    crate::memory::limit_checksum_cache(config.checksum_cache);
     let path = config.data.clone();
     let unusable = |cause| Error::Data {
         path: path.clone(),

@@ -43,7 +43,7 @@ mod volume;
 
 use tidewater_storage::{data_hash, error, units, write_op};
 
-pub use checksums::{CHECKSUM_FILES, Checksums, StoredSums, sums_of};
+pub use checksums::{CHECKSUM_FILES, Checksums, StoredSums, set_checksum_cache_bytes, sums_of};
 pub use differences::DifferencesFile;
 pub use drive_queue::{
     CopyQueue, DriveGuest, DriveQueue, DriveUsage, GuestRequest, GuestUsage, LaneQueue, SlowRoom,

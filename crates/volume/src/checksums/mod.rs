@@ -21,6 +21,7 @@
 //! Locks are taken in this order: `upkeep`, a range, `settling`, `log`, `state`.
 
 mod after_kill;
+mod cache;
 mod crash;
 mod damage;
 mod file;
@@ -42,6 +43,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use tidewater_ownership::DiskName;
 
+pub use self::cache::set_checksum_cache_bytes;
 pub(crate) use self::crash::Crash;
 pub(crate) use self::listing::{Listing, ListingLog};
 use self::log::{Log, Logged, Settlement, SumsEntry, read_damage, runs_of, store_damage};

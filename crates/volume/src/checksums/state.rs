@@ -1,6 +1,5 @@
 //! What the readers, the writers and the upkeep of one image's checksums share. Nothing here does I/O.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,6 +7,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tidewater_bitmap::RangeSet;
 
+use super::cache::CachedPages;
 use super::damage::{BlockDamage, DamagedBlocks};
 use super::listing::Listings;
 use super::log::runs_of;
@@ -16,8 +16,6 @@ use super::table::{PAGE_BLOCKS, Page, UNKNOWN};
 use super::written::Written;
 use crate::units::{BlockRange, Runs, in_memory, within};
 
-/// How many pages of the table stay in memory. They take 16 MiB, and describe 16 GiB.
-const CACHED_PAGES_MAX: u64 = 4096;
 /// One change gathers this many single blocks, and is then no larger than that of a write of 1 MiB.
 const SCATTERED_MAX: usize = 128;
 
@@ -52,7 +50,7 @@ pub(super) struct State {
     pub has_outdated_list: bool,
     /// The generation that a merge gives to its pages.
     pub generation: u32,
-    cache: HashMap<u64, LoadedPage>,
+    cache: CachedPages,
 }
 
 impl State {
@@ -90,8 +88,10 @@ impl State {
         let mut sums = vec![0; in_memory(blocks.len())];
         for (page, part) in by_page(blocks).filter(|(_, part)| self.sums.needs_table(*part)) {
             let key = (page, self.sums.generation(page));
-            let mut known = (loaded.iter()).chain(self.cache.get(&(page % CACHED_PAGES_MAX)));
-            let (_, stored) = known.find(|(found, _)| *found == key)?;
+            let stored = match loaded.iter().find(|(found, _)| *found == key) {
+                Some((_, stored)) => Page::clone(stored),
+                None => self.cache.get(page, key.1)?,
+            };
             sums[within(&part.numbers(), blocks.start)]
                 .copy_from_slice(&stored[within(&part.numbers(), page * PAGE_BLOCKS)]);
         }
@@ -118,7 +118,7 @@ impl State {
                 self.change(SumsChange::Unproven(run));
             }
         }
-        self.cache.insert(page % CACHED_PAGES_MAX, loaded.clone());
+        self.cache.insert(*page, *generation, Page::clone(stored));
     }
 
     /// Notes that `block` lacks the contents that have the checksum `right`.
