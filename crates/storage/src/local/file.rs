@@ -250,7 +250,10 @@ impl LocalFile {
     fn zero_locked(&self, bytes: ByteRange, mode: FallocateFlags) -> io::Result<()> {
         self.cache.check()?;
         let flags = mode | FallocateFlags::KEEP_SIZE;
-        match rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start) {
+        let zeroed =
+            rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start);
+        self.note_trim(&bytes);
+        match zeroed {
             Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
             result => Ok(result?),
         }
@@ -433,7 +436,9 @@ impl File for LocalFile {
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.cache.check()?;
-        self.plain.set_len(length)
+        let result = self.plain.set_len(length);
+        self.note_trim(&(length..u64::MAX / 2));
+        result
     }
 
     fn allocated_bytes(&self) -> io::Result<u64> {

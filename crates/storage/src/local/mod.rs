@@ -16,6 +16,7 @@ mod spares;
 mod stops;
 mod unsynced_blocks;
 mod work;
+mod written_ranges;
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};

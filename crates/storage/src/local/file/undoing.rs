@@ -16,6 +16,7 @@ use crate::local::extent_map::{self, Lack};
 use crate::local::hole_map::{HOLE_MAP_FILE, HoleMap};
 use crate::local::new_blocks::{Former, ListedWrite, NewBlocks};
 use crate::local::unsynced_blocks::UnsyncedBlocks;
+use crate::local::written_ranges::WrittenRanges;
 use crate::queue::{self, block_on, write_all};
 use crate::range_lock::RangeGuard;
 use crate::units::{BLOCK_BYTES, ByteRange, pieces};
@@ -31,6 +32,8 @@ const UNSHARED_BYTES_MAX: u64 = 1 << 20;
 pub(super) struct Watch {
     pub list: Arc<NewBlocks>,
     unsynced: UnsyncedBlocks,
+    /// Present on a file system that never shares blocks.
+    written: Option<WrittenRanges>,
     hole_map: OnceLock<Arc<HoleMap>>,
     /// The size of the file system's blocks, unless it has no map of them. It then keeps them in memory or on a
     /// server, or has checksums for them.
@@ -43,6 +46,8 @@ impl LocalFile {
         let watch = Watch {
             list: NewBlocks::open(witness)?.into(),
             unsynced: UnsyncedBlocks::default(),
+            written: (rustix::fs::fstatfs(&self.plain)?.f_type == libc::EXT4_SUPER_MAGIC)
+                .then(WrittenRanges::default),
             hole_map: OnceLock::new(),
             block_bytes: extent_map::exists(&self.plain)?
                 .then(|| block_bytes.clamp(BLOCK_BYTES, SYSTEM_BLOCK_BYTES_MAX)),
@@ -105,7 +110,7 @@ impl LocalFile {
             return Ok((None, guard));
         };
         let (mut parts, mut is_incomplete) = (Vec::new(), false);
-        for (bytes, lack) in extent_map::without_own_data(&self.plain, blocks)? {
+        for (bytes, lack) in self.lacking_parts(watch, blocks)? {
             let former = match lack {
                 Lack::Hole => Former::Hole,
                 Lack::Unwritten => Former::Unwritten,
@@ -148,6 +153,34 @@ impl LocalFile {
             is_protected.map(|_| held)
         };
         Box::pin(direct.helpers.run(protect)).await
+    }
+
+    /// Returns the parts of `blocks`, whose range is held, that a write would not simply overwrite.
+    fn lacking_parts(
+        &self,
+        watch: &Watch,
+        blocks: &ByteRange,
+    ) -> io::Result<Vec<(ByteRange, Lack)>> {
+        let ask = |bytes: &ByteRange| extent_map::without_own_data(&self.plain, bytes);
+        let Some(written) = &watch.written else {
+            return ask(blocks);
+        };
+        if written.covers(blocks) {
+            return Ok(Vec::new());
+        }
+        let parts = ask(blocks)?;
+        match parts.is_empty() {
+            true => written.learn(blocks, |range| ask(range).is_ok_and(|it| it.is_empty())),
+            false => written.note_new_blocks(blocks),
+        }
+        Ok(parts)
+    }
+
+    /// Call once `bytes` may have lost their blocks, and before their range is unlocked.
+    pub(super) fn note_trim(&self, bytes: &ByteRange) {
+        if let Some(written) = self.watch.get().and_then(|it| it.written.as_ref()) {
+            written.note_trim(bytes);
+        }
     }
 
     /// See [`HoleMap::clear`].
@@ -301,6 +334,27 @@ mod tests {
 
     use super::*;
     use crate::Operation;
+
+    #[test]
+    fn a_write_to_a_trimmed_block_of_a_range_that_was_wholly_written_is_listed() {
+        let file = Arc::new(LocalFile::new(tempfile::tempfile().unwrap()).unwrap());
+        file.watch_new_blocks(None).unwrap();
+        let watch = file.watch.get().unwrap();
+        let is_listed_after_write = |bytes| {
+            let write = Operation::write(0, vec![1; bytes].into());
+            block_on(Arc::clone(&file).submit(write)).unwrap();
+            let is_listed = watch.list.overlaps(&(0..4096));
+            file.sync().unwrap();
+            is_listed
+        };
+        let lists_new_blocks = is_listed_after_write(1 << 20);
+        for trim in [LocalFile::punch, LocalFile::zero_in_place] {
+            assert!(!is_listed_after_write(4096));
+            assert!((watch.written.iter()).all(|it| it.covers(&(0..1 << 20))));
+            trim(&file, 0..4096).unwrap();
+            assert_eq!(is_listed_after_write(4096), lists_new_blocks);
+        }
+    }
 
     #[test]
     fn a_read_of_an_unsynced_block_waits_for_the_result_of_a_flush_beside_it() {
