@@ -66,6 +66,8 @@ pub(super) struct HoleMap {
     salt: u32,
     /// The blocks that have been written and may still be marked. The lock is never held over I/O.
     written: Mutex<RangeSet>,
+    /// The sectors that have marks, or may be about to get some. The lock is never held over I/O.
+    marked: Mutex<RangeSet>,
     contents: Mutex<Contents>,
     /// How many edits are durable. The lock is held during a sync.
     synced: Mutex<u64>,
@@ -113,6 +115,7 @@ impl HoleMap {
             file,
             salt: crc(name.as_flattened()),
             written: Mutex::default(),
+            marked: Mutex::default(),
             contents: Mutex::default(),
             synced: Mutex::default(),
         }))
@@ -146,8 +149,13 @@ impl HoleMap {
     /// marked hole into zeroes by itself, so an overwrite counts too. This never blocks, and returns whether
     /// [`HoleMap::clear`] is due.
     pub(super) fn note_write(&self, bytes: &ByteRange) -> bool {
+        let blocks = BlockRange::covering(bytes.clone()).numbers();
+        let sectors = blocks.start / SECTOR_BLOCKS..blocks.end.div_ceil(SECTOR_BLOCKS);
+        if self.marked.lock().overlapping(sectors).next().is_none() {
+            return false;
+        }
         let written = &mut *self.written.lock();
-        written.insert(BlockRange::covering(bytes.clone()).numbers());
+        written.insert(blocks);
         written.range_count() > WRITTEN_RUNS_MAX
     }
 
@@ -245,6 +253,8 @@ impl HoleMap {
 
     /// Returns which of the blocks that `sector` describes have no data at all.
     fn holes_of(&self, sector: u64) -> io::Result<Bits> {
+        // A write that comes after this look must be noted, since its block may be marked.
+        self.marked.lock().insert(sector..sector + 1);
         let (mut bits, blocks) = ([0; BITS_BYTES], blocks_of(sector));
         let bytes = blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES;
         for (part, lack) in extent_map::without_own_data(&self.image, &bytes)? {
@@ -294,7 +304,11 @@ impl HoleMap {
     fn write_bits(&self, contents: &mut Contents, sector: u64, bits: &Bits) -> io::Result<()> {
         contents.edits += 1;
         let stored = [&bits[..], &self.seal(sector, bits)].concat();
-        self.file.write_all_at(&stored, bits_offset(sector))
+        self.file.write_all_at(&stored, bits_offset(sector))?;
+        if *bits == [0; BITS_BYTES] {
+            self.marked.lock().remove(sector..sector + 1);
+        }
+        Ok(())
     }
 
     /// It is never 0, so that a hole in the file is never intact.
