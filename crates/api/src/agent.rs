@@ -646,6 +646,9 @@ pub struct CopyReport {
     /// yet to compare in those. An agent of version 11 does not say.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub uncompared: Vec<CopyId>,
+    /// How much of the image has no checksums yet. It is absent if the copy is not open, and from an agent of version 11.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unchecked_bytes: Option<u64>,
     /// The latest of the [`Orders::examinations`] of this copy whose findings this report has, or the default
     /// timestamp before the first. It is absent if the copy is not open, and from an agent of version 10.
     #[serde(default, skip_serializing_if = "Option::is_none")]

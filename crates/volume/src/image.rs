@@ -142,6 +142,13 @@ impl Image {
         self.history.as_ref().expect("it is the image of a copy")
     }
 
+    /// Returns how much of the disk a read would not be checked in. That may include holes. This never waits for I/O.
+    pub fn unchecked_bytes(&self) -> u64 {
+        let sums = self.checksums.as_ref().filter(|it| it.is_started());
+        sums.map_or(u64::MAX, |it| it.unchecked_bytes())
+            .min(self.size_bytes())
+    }
+
     /// Lets the image draw on `reserve`, which must be on the same file system.
     pub(crate) fn with_reserve(self, reserve: Arc<Reserve>) -> Self {
         Self { reserve, ..self }

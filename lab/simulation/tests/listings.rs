@@ -74,6 +74,8 @@ fn a_power_cut_costs_only_the_checksums_of_the_blocks_that_a_log_lists() {
                 let unproven = sums(&world, host).unproven_runs();
                 let is_kept = !unproven.iter().any(|run| run.contains(IDLE_BLOCK));
                 assert!(is_kept, "an idle block keeps its checksum");
+                let bytes: u64 = unproven.iter().map(|run| run.len_bytes()).sum();
+                assert_eq!(world.volume(host).image().unchecked_bytes(), bytes);
             }
         });
     });

@@ -402,6 +402,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             fault_kind: None,
             unreadable_blocks: Vec::new(),
             uncompared: Vec::new(),
+            unchecked_bytes: None,
             examined_for: None,
             was_retired_whole: false,
             forgoes_blocks: false,

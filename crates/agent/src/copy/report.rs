@@ -129,6 +129,7 @@ impl LocalCopy {
                 volume.unreadable().get().iter().map(|it| it.numbers()),
             ),
             uncompared: volume.uncompared().get(),
+            unchecked_bytes: Some(volume.image().unchecked_bytes()),
             examined_for,
         });
 

@@ -79,6 +79,10 @@ pub struct Disk {
     /// Whether the owner's copy is lost, or its host has not reported it to this controller.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_allocation_unknown: bool,
+    /// How much of the owner's image has no checksums yet, as after an import or a power cut. Reads of that part are not
+    /// checked. It is absent if the owner does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unchecked_bytes: Option<u64>,
     /// `thick` or `sparse`, unless the disk is thin. Every copy of a thick disk takes the disk's whole size.
     #[serde(default, skip_serializing_if = "Provisioning::is_thin")]
     #[schema(value_type = String)]

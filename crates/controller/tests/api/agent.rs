@@ -609,6 +609,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         fault_kind: None,
         unreadable_blocks: Vec::new(),
         uncompared: Vec::new(),
+        unchecked_bytes: None,
         examined_for: None,
         was_retired_whole: false,
         forgoes_blocks: false,

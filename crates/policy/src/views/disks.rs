@@ -75,6 +75,7 @@ pub fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         waiting: cluster.waiting(record).cloned(),
         allocated_bytes: allocated_bytes.unwrap_or(record.size_bytes),
         is_allocation_unknown: allocated_bytes.is_none(),
+        unchecked_bytes: owner.and_then(|copy| copy.unchecked_bytes),
         write_bytes_per_second: owner
             .filter(|_| cluster.is_up(&record.owner.host))
             .map_or(0, |copy| copy.write_bytes_per_second),

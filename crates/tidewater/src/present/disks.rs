@@ -78,6 +78,7 @@ impl ForPeople for Disk {
                 "Unserved",
                 self.unserved.clone().filter(|_| self.waiting.is_none()),
             ),
+            ("Checksums", self.unchecked_bytes.map(checksums)),
             ("Waiting", self.waiting.as_ref().map(waiting)),
             ("Filling", self.filling.as_ref().map(filling)),
             (
@@ -131,6 +132,13 @@ impl ForPeople for Disk {
                 copies.chain(leftovers)
             )
         )
+    }
+}
+
+fn checksums(unchecked_bytes: u64) -> String {
+    match unchecked_bytes {
+        0 => "complete".to_owned(),
+        bytes => format!("still missing for {}", show_size(bytes)),
     }
 }
 

@@ -336,6 +336,14 @@ impl Checksums {
         self.unproven_runs().iter().map(|run| run.len_bytes()).sum()
     }
 
+    /// Like [`Checksums::unproven_bytes`], but the blocks that could not be read count too.
+    pub(crate) fn unchecked_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        let runs = state.sums.unproven.overlapping(self.all_blocks().numbers());
+        runs.map(|run| BlockRange::new(run.start, run.end).len_bytes())
+            .sum()
+    }
+
     /// Returns the blocks that [`Checksums::unproven_bytes`] counts, in order. This never waits for I/O.
     pub fn unproven_runs(&self) -> Runs {
         let state = self.state.lock();

@@ -43,6 +43,19 @@ fn is_sound(cluster: &Cluster, host: &str) -> Result<bool> {
 }
 
 #[test]
+fn a_disk_shows_when_it_has_all_its_checksums() -> Result<()> {
+    run_scenario(hosts_in_memory()?, |cluster| {
+        filled_disk(cluster)?;
+        wait_until("the checksums to be complete", TIMEOUT, || {
+            Ok(cluster
+                .cli()
+                .json::<serde_json::Value>(&["disk", "show", "db"])?["unchecked_bytes"]
+                == 0)
+        })
+    })
+}
+
+#[test]
 fn a_damaged_block_with_no_good_copy_fails_alone_until_it_is_overwritten() -> Result<()> {
     run_scenario(hosts_in_memory()?, |cluster| {
         let guest = filled_disk(cluster)?;

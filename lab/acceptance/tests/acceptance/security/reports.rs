@@ -90,6 +90,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         fault_kind: None,
         unreadable_blocks: Vec::new(),
         uncompared: Vec::new(),
+        unchecked_bytes: None,
         examined_for: None,
         was_retired_whole: false,
         forgoes_blocks: false,
