@@ -6,10 +6,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Instant;
 
+use rustix::fs::{major, minor};
 use tidewater_ownership::{DurableEpochs, Epoch};
 use tidewater_volume::storage::{Directory, LocalDirectory};
-use tidewater_volume::{Volume, WriteOp};
+use tidewater_volume::{Volume, WriteOp, block_on};
 
 /// The blocks that are used. Some share a sector of the map, and the last lies in another of its groups.
 const BLOCKS: [u64; 8] = [0, 1, 2, 4063, 4064, 32_512, 40_000, 3 << 20];
@@ -94,8 +96,8 @@ fn a_reboot_undoes_just_the_unsynced_writes_to_holes_and_a_kill_undoes_none() {
     play(folder.path(), false);
 }
 
-#[test]
-fn a_reboot_gives_a_shared_block_its_data_back() {
+/// Runs `test` in a new file system on a loop device, which `mkfs` makes.
+fn with_file_system(mkfs: &str, test: impl FnOnce(&Path)) {
     struct Mount<'a>(&'a Path);
     impl Drop for Mount<'_> {
         fn drop(&mut self) {
@@ -106,10 +108,55 @@ fn a_reboot_gives_a_shared_block_its_data_back() {
     if folder.path().metadata().unwrap().uid() != 0 {
         return eprintln!("skipped: only root can mount a file system");
     }
+    let make = format!("truncate -s 320M device && {mkfs} -q device");
     run(
         folder.path(),
-        "mkdir mounted && truncate -s 320M device && mkfs.xfs -q device && mount -o loop device mounted",
+        &format!("mkdir mounted && {make} && mount -o loop device mounted"),
     );
     let _mount = Mount(folder.path());
-    play(&folder.path().join("mounted"), true);
+    test(&folder.path().join("mounted"));
+}
+
+#[test]
+fn a_reboot_gives_a_shared_block_its_data_back() {
+    with_file_system("mkfs.xfs", |folder| play(folder, true));
+}
+
+/// The device counts, so the flushes of the map and of the file system's journal are included.
+#[test]
+fn a_commit_into_a_hole_takes_one_flush_of_the_device() {
+    with_file_system("mkfs.ext4 -b 4096 -E lazy_itable_init=0", |folder| {
+        let device = folder.metadata().unwrap().dev();
+        let statistics = format!("/sys/dev/block/{}:{}/stat", major(device), minor(device));
+        let flushes = || {
+            let fields = std::fs::read_to_string(&statistics).unwrap();
+            (fields.split_whitespace().nth(15).unwrap().parse::<u64>()).unwrap()
+        };
+        let directory = Arc::new(LocalDirectory(folder.to_owned()));
+        drop(Volume::create(directory.clone(), &common::identity(), 4 << 30).unwrap());
+        let volume = open(&directory);
+        volume.allow_newest_format();
+        let mut task = volume.track(|it| Ok(it.task().unwrap())).unwrap();
+        // At this time only the work that cannot wait is due. The log grows during the first round.
+        let (early, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
+        let [_, counted] = [(); 2].map(|()| {
+            let before = flushes();
+            for commit in 0..1500 {
+                let (offset, data) = (random.u64(..1 << 20) * 4096, vec![1; 4096].into());
+                (volume.write_blocking(&WriteOp::Data { offset, data })).unwrap();
+                volume.flush().unwrap();
+                if commit % 5 == 0 {
+                    volume.apply_staged().unwrap();
+                }
+                task.start_due(early);
+                while block_on(task.finish_one(|| early)) {}
+            }
+            flushes() - before
+        });
+        assert!(
+            (1500..=1575).contains(&counted),
+            "{counted} for 1500 commits"
+        );
+        volume.close().unwrap();
+    });
 }

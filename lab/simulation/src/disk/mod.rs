@@ -115,6 +115,7 @@ struct State {
     /// How many writes were queued while that was so, and have not ended.
     held_writes: usize,
     drains: u64,
+    syncs: u64,
     /// The file whose next write goes wrong, and how.
     silent_fault: Option<(PathBuf, SilentFault)>,
 }
@@ -313,6 +314,11 @@ impl Disk {
     /// Keeps the image's writes that are queued from now on in flight, until this is called with `false`.
     pub fn hold_writes(&self, holds_writes: bool) {
         self.0.lock().holds_writes = holds_writes;
+    }
+
+    /// Returns how often a file or the directory has been synced.
+    pub fn syncs(&self) -> u64 {
+        self.0.lock().syncs
     }
 
     /// Returns how often a caller has begun to wait for the writes that are in flight.
@@ -568,6 +574,7 @@ impl Disk {
     /// Runs a sync, whose effect is `make_durable`. An error strikes either as the data is handed to the drive, which
     /// concerns only that file, or in the flush.
     fn sync_by(&self, make_durable: impl FnOnce()) -> io::Result<()> {
+        self.0.lock().syncs += 1;
         if self.0.lock().fails_syncs {
             return Err(io::Error::other("simulated failure of every sync"));
         }
