@@ -64,6 +64,7 @@ A rollout in which nothing moves tries these in turn. It first waits 4 s and for
 2. Small VMs leave a waiting host, to clear a gap for a large one. They are still handed over only twice, and that host [counts as out](bugs/review-1260-waiting-hosts-sent-beyond-the-limit.md).
 3. A VM is handed over a third time.
 4. A VM shares a rack with its standby.
+5. Two hosts that stay in [exchange VMs](bugs/full-fleet-finds-no-way-on.md).
 
 With the second, four fleets that are 90% full with no slack for their files, and that could not begin, complete in the model with no third handoff. One needs up to 100 tries. They take 1.5 to 2 times the yardstick, which has 60% more free space.
 

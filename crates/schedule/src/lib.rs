@@ -18,6 +18,7 @@
 mod admission;
 mod balance;
 mod choice;
+mod exchange;
 mod fleet;
 mod layout;
 mod model;

@@ -118,7 +118,7 @@ impl Planner<'_> {
 
     /// The copies that may be moved off `host` to make room. To take one off a host that is still to be patched
     /// is a compromise, and needs a place among those that are out. Only its own VMs show later that it has that.
-    fn evictable(
+    pub(crate) fn evictable(
         &self,
         host: usize,
         effort: Effort,

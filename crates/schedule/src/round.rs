@@ -34,7 +34,7 @@ pub struct Round {
     /// Whether no move is under way, and none must follow once the hosts are back.
     pub is_settled: bool,
     /// How much of this is done only because the rollout would otherwise be stuck: a retreat, a move off a host that
-    /// is not out, a VM's third handoff, or a move into its standby's rack.
+    /// is not out, an exchange, a VM's third handoff, or a move into its standby's rack.
     pub compromises: usize,
 }
 
@@ -207,15 +207,25 @@ impl<'a> Planner<'a> {
     /// Does the least harm that gets a stuck rollout going again.
     fn compromise(&mut self) {
         for &effort in Effort::LAST_RESORTS {
-            if self.is_idle() {
-                self.pack_stuck_hosts(effort);
-            }
-            if self.is_idle() && self.terms.may_start {
-                self.admit(&[effort]);
-            }
+            self.get_going(effort);
             if self.is_idle() && self.terms.may_start {
                 self.retreat(effort);
             }
+        }
+        for &effort in Effort::LAST_RESORTS {
+            if self.is_idle() {
+                self.exchange(effort);
+            }
+        }
+    }
+
+    /// Tries to empty a host with `effort`, if nothing else is going on.
+    pub(crate) fn get_going(&mut self, effort: Effort) {
+        if self.is_idle() {
+            self.pack_stuck_hosts(effort);
+        }
+        if self.is_idle() && self.terms.may_start {
+            self.admit(&[effort]);
         }
     }
 

@@ -293,6 +293,29 @@ fn room_is_made_for_a_vm_that_fits_nowhere() {
 }
 
 #[test]
+fn two_hosts_exchange_vms_only_if_that_makes_enough_room() {
+    for stage in [Stage::Waiting, Stage::Draining] {
+        for (giant_bytes, moved_bytes) in [(50, 50 + 12 + 25), (70, 0)] {
+            let mut fleet = hosts(3, 1);
+            for (host, bytes) in [(0, giant_bytes), (1, 30), (1, 25), (2, 68), (2, 12)] {
+                add(&mut fleet, bytes, &[host]);
+            }
+            (fleet.hosts[1].stage, fleet.hosts[2].stage) = (Stage::Skipped, Stage::Skipped);
+            fleet.hosts[0].stage = stage;
+            let mut world = World::new(fleet, limits(1));
+            let foreseen = forecast(&world.fleet, &world.rules, &world.terms, &world.strategy);
+            let last = world.play(|_| {});
+            assert_eq!(foreseen.blocked, last.blocked);
+            match moved_bytes {
+                0 => assert_eq!((last.blocked.len(), world.copied_bytes), (1, 0)),
+                _ => world.assert_completed(&last),
+            }
+            assert!(world.copied_bytes >= moved_bytes && world.handoffs_max() <= 2);
+        }
+    }
+}
+
+#[test]
 fn a_vm_that_no_host_could_take_blocks_only_its_own_host_and_is_named() {
     let mut fleet = hosts(6, 3);
     fill(&mut fleet, 50, &mut Rng::with_seed(1));
