@@ -321,7 +321,9 @@ impl LocalCopy {
             return Some(trouble.to_owned());
         }
         let (failed_at, error) = self.status.borrow().outgoing.get(&peer)?.error.clone()?;
-        let has_recovered = status.is_connected && stats.heard_at > failed_at;
+        // A new stream's replies do not count as contact at first, but a new recovery point is proof enough.
+        let has_recovered =
+            status.is_connected && (stats.heard_at > failed_at || stats.as_of > Some(failed_at));
         (!has_recovered).then_some(error)
     }
 }

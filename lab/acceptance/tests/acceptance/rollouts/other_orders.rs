@@ -79,3 +79,25 @@ fn a_kept_standby_gets_back_in_sync_while_its_host_is_held_up() -> Result<()> {
         until_ready()
     })
 }
+
+/// A patched host counts as back only when its standbys show no error.
+#[test]
+fn a_standby_that_is_current_again_no_longer_shows_why_it_was_away() -> Result<()> {
+    with_cluster(|cluster| {
+        let standby = || anyhow::Ok(cluster.operate("disk show db")?["standby"].clone());
+        let is_current = |it: &serde_json::Value| it["state"] == "current";
+        cluster.operate("disk create db --size 4M --host ash")?;
+        cluster.operate("standby add db --to birch")?;
+        tidewater_rig::wait_until("the standby", TIMEOUT, || Ok(is_current(&standby()?)))?;
+        cluster.node("birch").kill();
+        tidewater_rig::wait_until("the standby to fall behind", TIMEOUT, || {
+            Ok(standby()?["lag_seconds"].as_f64() > Some(2.0))
+        })?;
+        cluster.node("birch").start()?;
+        tidewater_rig::wait_until("the standby to catch up", TIMEOUT, || {
+            let shown = standby()?;
+            ensure!(!is_current(&shown) || shown["error"].is_null(), "{shown}");
+            Ok(is_current(&shown))
+        })
+    })
+}
