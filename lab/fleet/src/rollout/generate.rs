@@ -28,7 +28,7 @@ pub(crate) struct Options {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 enum Kind {
-    /// A mild form of each of the next six.
+    /// A mild form of each of the next seven.
     Mixed,
     /// Every host is 90% full.
     Full,
@@ -38,6 +38,8 @@ enum Kind {
     Uneven,
     /// Most of the free space is in one rack, which has a thin uplink.
     Uplink,
+    /// Nearly all the free space is in one rack, whose uplink carries as much as one host's link.
+    Spare,
     /// A fifth of the hosts have slow links and long reboots.
     Slow,
     /// Most VMs have a standby.
@@ -87,7 +89,7 @@ impl Draft<'_> {
         let fleet = Description {
             max_hosts_out: options.max_out.into(),
             // Without it, two fifths of the free space would be gone, and no host could be emptied.
-            slack_percent: 4 * u64::from(options.kind == Kind::Full),
+            slack_percent: 4 * u64::from(matches!(options.kind, Kind::Full | Kind::Spare)),
             ..Description::default()
         };
         let mut draft = Draft {
@@ -110,12 +112,13 @@ impl Draft<'_> {
     fn add_hosts(&mut self, count: usize) {
         let kind = self.kind;
         let racks = (count / if kind == Kind::Life { 40 } else { 6 }).max(4);
-        let is_roomy = |rack| rack == 0 && matches!(kind, Kind::Mixed | Kind::Uplink);
+        let is_roomy = |rack| rack == 0 && matches!(kind, Kind::Mixed | Kind::Uplink | Kind::Spare);
         self.fleet.racks.extend((0..racks).map(|rack| Rack {
             name: format!("r{rack}"),
             uplink_mbit: match kind {
                 Kind::Life => 200_000,
                 Kind::Uplink if is_roomy(rack) => 60,
+                Kind::Spare if is_roomy(rack) => 100,
                 _ if is_roomy(rack) => 150,
                 _ => 200,
             },
@@ -125,13 +128,15 @@ impl Draft<'_> {
                 Kind::Uneven if index >= racks => {
                     self.random.usize(..racks).min(self.random.usize(..racks))
                 }
-                Kind::Mixed | Kind::Uplink if index < count / 6 => 0,
-                Kind::Mixed | Kind::Uplink => 1 + index % (racks - 1),
+                Kind::Mixed | Kind::Uplink | Kind::Spare if index < count / 6 => 0,
+                Kind::Mixed | Kind::Uplink | Kind::Spare => 1 + index % (racks - 1),
                 _ => index % racks,
             };
             let (capacity_mib, fill) = match kind {
                 Kind::Life => (27.5e12 / 1_048_576.0, 0.8),
                 Kind::Uneven => (48.0 * self.between(0.0, 2.0).exp2(), self.between(0.5, 0.9)),
+                Kind::Spare if is_roomy(rack) => (100.0, 0.1),
+                Kind::Spare => (80.0, 0.96),
                 _ if is_roomy(rack) => (100.0, 0.3),
                 Kind::Mixed | Kind::Giants if self.random.u8(..6) == 0 => (160.0, 0.78),
                 Kind::Full | Kind::Uplink => (80.0, 0.9),
