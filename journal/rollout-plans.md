@@ -110,6 +110,19 @@ The four fleets ran side by side. These are the times over the best schedule, in
 No run broke a rule. On a quiet machine plans gain about 0.1 and 0.06 on the first two, and the others are within the noise. Their searches add about 100 CPU-seconds to a run.
 In the starved round plans did worse on all four. One round cannot tell whether they suffer more from delays, since the time was stolen at different moments.
 
+## A longer first search
+
+The hosts that go out first are chosen by the first search, which took 0.3 s however long the rollout. It now takes a hundredth of the forecast, up to 2 s. These are the model's times over the best after one search on one thread,
+for the seeds 1 to 3 of `giants`, `standbys`, `uplink` and `spare`, each searched twice. In `spare`, nearly all the free space is behind one rack's uplink.
+
+| tries | CPU, s | mean | worst | bytes, mean |
+| --- | --- | --- | --- | --- |
+| 5 | 0.2 | 1.25 | 1.44 | 1.04 |
+| 20 | 0.8 | 1.21 | 1.36 | 1.02 |
+| 100 | 3.0 | 1.18 | 1.33 | 1.01 |
+
+Later searches make up for some of that, so a real rollout gains less. The benchmark's rollouts are too short to gain.
+
 ## What is left
 
 - With huge VMs, returns that send nothing to the last hosts take 2 to 3.5 s, where the model has 0.3. They are admitted at once. Lost packets and a lack of room for logs are the suspects.

@@ -40,7 +40,9 @@ impl Planner<'_> {
         };
         let hosts = (self.roomiest.iter().copied()).filter(|host| stage(*host).is_lasting());
         let hosts = Vec::from_iter(hosts.take(HOSTS_MAX));
-        let movable = hosts.iter().flat_map(|it| self.evictable(*it, effort, false));
+        let movable = hosts
+            .iter()
+            .flat_map(|it| self.evictable(*it, effort, false));
         let movable = Vec::from_iter(movable);
         let helps = |Move { slot, to }: &Move| {
             let from = layout.place(*slot).host;

@@ -20,6 +20,8 @@ const THREADS_MAX: usize = 4;
 const FIXED_SECONDS: f64 = 0.6;
 /// It goes on for up to this long while it has made fewer than [`TRIES_MIN`], or has found no way to the end.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
+/// So it does for this share of the time that the rollout has left, if that waits for a plan.
+const PLANNING_SHARE: f64 = 0.01;
 /// The first tries change the settings that matter most.
 const TRIES_MIN: usize = 4;
 /// A few hosts have few strategies, so a search also ends after this many tries for each host that waits.
@@ -59,11 +61,15 @@ pub(super) fn begin(
         let improve = |thread: usize| {
             let (mut tries, seed) = (0, number << 8 | thread as u64);
             let fixed_seconds = if is_waiting { 0.0 } else { FIXED_SECONDS };
-            search().improve(strategy.clone(), fixed_seconds, seed, |best| {
+            let search = search();
+            let share = PLANNING_SHARE * f64::from(is_waiting && search.may_plan());
+            search.improve(strategy.clone(), fixed_seconds, seed, |best| {
                 tries += 1;
+                let time = Duration::try_from_secs_f64(share * best.seconds).unwrap_or_default();
+                let time = time.clamp(SEARCH_TIME, SEARCH_TIME_MAX);
                 match tries < TRIES_MIN || !best.blocked.is_empty() || best.compromises > 0 {
                     true => tries < 10 * tries_max && began.elapsed() < SEARCH_TIME_MAX,
-                    false => tries < tries_max && began.elapsed() < SEARCH_TIME,
+                    false => tries < tries_max && began.elapsed() < time,
                 }
             })
         };
