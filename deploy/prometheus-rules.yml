@@ -63,6 +63,12 @@ groups:
           severity: warning
         annotations:
           summary: A host is running out of space. Run `tidewater alerts` to see which, and free space or move disks away.
+      - alert: TidewaterBackupOverdue
+        expr: max(cluster:tidewater_alerts{kind="backup_overdue"}) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: A disk has missed an off-site backup. Run `tidewater alerts` to see which, and look at the log of `tidewater archive serve`.
       - alert: TidewaterHostOvercommitted
         expr: max(cluster:tidewater_alerts{kind="host_overcommitted"}) > 0
         labels:

@@ -26,6 +26,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 
 | file | subject |
 | --- | --- |
+| [archive.md](archive.md) | The format of off-site backups, and how they run and are pruned without a lock. |
 | [survivor](survivor.md) | a copy goes only while a sound one survives, whatever decides that |
 | [remains](remains.md) | one ranking of the copies that are left of a disk |
 | [needed-waits](needed-waits.md) | the history that would lose data without each wait |

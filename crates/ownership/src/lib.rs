@@ -87,6 +87,6 @@ pub use roll_call::{
 };
 pub use rules::Applied;
 pub use runs::{InvalidRunName, Process, RunId, RunName};
-pub use serial::with_own_serial;
+pub use serial::{with_former_serial, with_own_serial};
 pub use tail::TailTrust;
 pub use write_session::{InvalidWriteSession, WriteSession};

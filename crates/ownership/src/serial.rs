@@ -20,14 +20,39 @@ pub fn with_own_serial(id: DiskId, name: &DiskName) -> DiskId {
     }
 }
 
+/// Returns the `id` of a new disk in the form that gives it `serial`, if a disk of this `name` can have had that.
+pub fn with_former_serial(id: DiskId, name: &DiskName, serial: &str) -> Option<DiskId> {
+    let in_version = |bits, version| {
+        uuid::Builder::from_u128(bits)
+            .with_version(version)
+            .into_uuid()
+    };
+    let end = serial
+        .rsplit_once('-')
+        .and_then(|(_, end)| u32::from_str_radix(end, 16).ok());
+    let with_end = end.map(|end| in_version((id.as_u128() >> 32 << 32) | u128::from(end), CUSTOM));
+    let forms = [
+        Some(in_version(id.as_u128(), uuid::Version::SortRand)),
+        with_end,
+    ];
+    forms
+        .into_iter()
+        .flatten()
+        .find(|it| serial_of(*it, name) == serial)
+}
+
+fn serial_of(id: DiskId, name: &DiskName) -> String {
+    let end = match id.get_version() {
+        Some(CUSTOM) => format!("-{:08x}", id.as_u128() & u128::from(u32::MAX)),
+        _ => String::new(),
+    };
+    let beginning = name.as_str().chars().take(SERIAL_BYTES_MAX - end.len());
+    beginning.chain(end.chars()).collect()
+}
+
 impl DiskRecord {
     /// The disk's name if that fits, and otherwise its beginning and the end of the id.
     pub fn serial(&self) -> String {
-        let end = match self.id.get_version() {
-            Some(CUSTOM) => format!("-{:08x}", self.id.as_u128() & u128::from(u32::MAX)),
-            _ => String::new(),
-        };
-        let beginning = (self.name.as_str().chars()).take(SERIAL_BYTES_MAX - end.len());
-        beginning.chain(end.chars()).collect()
+        serial_of(self.id, &self.name)
     }
 }

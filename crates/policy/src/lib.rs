@@ -50,6 +50,7 @@ pub mod reminders;
 pub mod roll_call;
 pub mod rollout;
 pub mod schedule;
+pub mod schedules;
 pub mod standbys;
 pub mod upgrades;
 pub mod views;

@@ -7,7 +7,8 @@ use tidewater_version::{FILE_FORMAT, Version};
 
 use crate::access::{Access, EVERY_COMMAND};
 use crate::commands::{
-    Dashboard, ManualCommand, OperatorCommand, RegistryCommand, RolloutCommand, TlsCommand,
+    ArchiveCommand, Dashboard, ManualCommand, OperatorCommand, RegistryCommand, RolloutCommand,
+    TlsCommand,
 };
 use crate::daemon::Daemon;
 use crate::demo::Demo;
@@ -75,6 +76,9 @@ pub(crate) enum Command {
     /// Patch a fleet, a few hosts at a time, while its VMs keep running
     #[command(subcommand)]
     Rollout(RolloutCommand),
+    /// Back disks up to S3 or a directory, and restore them into any cluster
+    #[command(subcommand)]
+    Archive(ArchiveCommand),
     /// Serve the dashboard to a browser on this machine, which then needs no certificate
     Dashboard(Dashboard),
     /// Back up and restore the registry

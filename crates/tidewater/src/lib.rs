@@ -57,6 +57,7 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
     let access = match command {
         Command::Operate(_)
         | Command::Rollout(_)
+        | Command::Archive(_)
         | Command::Dashboard(_)
         | Command::Registry(_)
         | Command::Tls(_) => access.or_this_machine(),
@@ -125,6 +126,9 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
             let edited = tidewater_libvirt::run_hook(&config, &xml, || access.client()).await?;
             Ok(io::stdout().write_all(edited.unwrap_or_default().as_bytes())?)
         }),
+        Command::Archive(command) => {
+            run_on(Builder::new_multi_thread(), command.run(&access, output))
+        }
         Command::Demo(demo) => run_on(Builder::new_multi_thread(), demo.run(output)),
         Command::Dashboard(command) => {
             run_on(Builder::new_current_thread(), command.run(&access, output))

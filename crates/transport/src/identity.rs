@@ -44,12 +44,14 @@ pub enum Role {
     Bridge,
     /// A person or program that may empty and patch hosts, and fail them over, but can neither read nor destroy data.
     Maintainer,
+    /// A program that makes backups and reads them.
+    Backup,
 }
 
 /// The text that was given is not the name of a [`Role`].
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "{0:?} is not a role: use controller, host, libvirt, operator, maintainer, viewer, guest, cinder, nova or bridge"
+    "{0:?} is not a role: use controller, host, libvirt, operator, maintainer, viewer, backup, guest, cinder, nova or bridge"
 )]
 pub struct UnknownRole(String);
 
@@ -125,7 +127,7 @@ impl fmt::Display for Serial {
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Controller,
         Self::Host,
         Self::Operator,
@@ -136,6 +138,7 @@ impl Role {
         Self::Nova,
         Self::Bridge,
         Self::Maintainer,
+        Self::Backup,
     ];
 
     /// Returns the role as it is spelled in a certificate and on the command line.
@@ -151,6 +154,7 @@ impl Role {
             Self::Nova => "nova",
             Self::Bridge => "bridge",
             Self::Maintainer => "maintainer",
+            Self::Backup => "backup",
         }
     }
 }

@@ -106,6 +106,9 @@ impl Version {
     /// The first version in which a host can be asked how much of an image is not zeroes.
     pub const COUNTED_DATA: Self = Self(12);
 
+    /// The first version in which a disk can be uploaded, and the registry has schedules of backups.
+    pub const ARCHIVES: Self = Self(12);
+
     /// The first version in which a revocation by name bars that name.
     pub const BARRED_NAMES: Self = Self(12);
 

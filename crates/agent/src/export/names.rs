@@ -2,15 +2,15 @@
 
 use std::str::FromStr;
 
-use tidewater_api::BACKUP_EXPORTS;
+use tidewater_api::{BACKUP_EXPORTS, UPLOAD_EXPORTS};
 use tidewater_nbd::Refusal;
-use tidewater_ownership::{AttachmentNumber, BackupId, DiskName, WriteSession};
+use tidewater_ownership::{AttachmentNumber, BackupId, DiskId, DiskName, WriteSession};
 
 /// Begins the name of every export that follows its disk to the current owner.
 pub(super) const FOLLOW: &str = "follow/";
 
-/// A parsed export name: `DISK`, `follow/DISK`, `follow/DISK@WRITE_SESSION/ATTACHMENT`, or
-/// `backup/DISK/ID`.
+/// A parsed export name: `DISK`, `follow/DISK`, `follow/DISK@WRITE_SESSION/ATTACHMENT`,
+/// `backup/DISK/ID` or `upload/DISK/ID`.
 #[derive(Debug)]
 pub(super) struct ExportName {
     pub disk: DiskName,
@@ -22,6 +22,8 @@ pub(super) struct ExportName {
     pub attachment: Option<AttachmentNumber>,
     /// The backup whose instant the export shows.
     pub backup: Option<BackupId>,
+    /// The new disk whose first contents the export takes.
+    pub upload: Option<DiskId>,
 }
 
 impl ExportName {
@@ -32,6 +34,7 @@ impl ExportName {
             write_session: None,
             attachment: None,
             backup: None,
+            upload: None,
         })
     }
 }
@@ -44,6 +47,15 @@ impl FromStr for ExportName {
         if let Some((disk, id)) = of_backup.and_then(|rest| rest.split_once('/')) {
             return Ok(Self {
                 backup: Some(parse(id)?),
+                ..Self::plain(disk)?
+            });
+        }
+        if let Some((disk, id)) = name
+            .strip_prefix(UPLOAD_EXPORTS)
+            .and_then(|rest| rest.split_once('/'))
+        {
+            return Ok(Self {
+                upload: Some(parse(id)?),
                 ..Self::plain(disk)?
             });
         }

@@ -28,8 +28,9 @@ use crate::copy::BackupError;
 use crate::export::frozen_view::FrozenDevice;
 use crate::host::cuts::await_standby_group;
 use crate::host::disk::Disk;
+use crate::host::fill::UploadDevice;
 use crate::host::{GuestConnection, Host};
-use crate::peer::access::{admit, check_disk, check_name, no_part};
+use crate::peer::access::{admit, check_disk, check_name, no_part, reads_backups};
 
 /// How long a guest waits for an agent that is starting, or a copy that is being made. It is a
 /// judgement.
@@ -75,7 +76,7 @@ impl Export {
             Kind::Follow(proxy) if proxy.requester() == Requester::Plain => {
                 proxy.set_seat(seat(proxy.record().id))
             }
-            Kind::Follow(_) | Kind::Frozen(_) | Kind::Backup(_) => {}
+            Kind::Follow(_) | Kind::Frozen(_) | Kind::Backup(_) | Kind::Upload(_) => {}
         }
     }
 
@@ -84,7 +85,7 @@ impl Export {
         match &self.kind {
             Kind::Own(own) => own.ask(),
             Kind::Follow(proxy) => proxy.ask().await,
-            Kind::Frozen(_) | Kind::Backup(_) => Some(None),
+            Kind::Frozen(_) | Kind::Backup(_) | Kind::Upload(_) => Some(None),
         }
     }
 
@@ -100,6 +101,7 @@ enum Kind {
     Own(OwnCopy),
     Frozen(FrozenDevice),
     Backup(BackupDevice),
+    Upload(UploadDevice),
     Follow(Follower),
 }
 
@@ -130,8 +132,12 @@ impl tidewater_nbd::Exports for Exports {
             write_session,
             attachment,
             backup,
+            upload,
         } = export.parse()?;
-        check_name(peer.identity(), &name).map_err(Refusal::Forbidden)?;
+        let client = peer
+            .identity()
+            .filter(|it| backup.is_none() || !reads_backups(it));
+        check_name(client, &name).map_err(Refusal::Forbidden)?;
         let mut presence = None;
         let (kind, thread_group) = if let Some(id) = backup {
             let starting = || {
@@ -142,6 +148,9 @@ impl tidewater_nbd::Exports for Exports {
             (timeout(TIMEOUT, self.await_exporter(&name, id)).await).map_err(|_| starting())?;
             let (device, group) = self.find_backup(&name, id, peer)?;
             (Kind::Backup(device), group)
+        } else if let Some(id) = upload {
+            let (device, group) = self.find_upload(&name, id, peer)?;
+            (Kind::Upload(device), group)
         } else if follows {
             let (proxy, entered) = self.follow(&name, write_session, attachment, peer).await?;
             presence = entered;
@@ -159,13 +168,13 @@ impl tidewater_nbd::Exports for Exports {
         };
         let requester = match &kind {
             Kind::Follow(proxy) => proxy.requester(),
-            Kind::Own(_) | Kind::Frozen(_) | Kind::Backup(_) => Requester::Plain,
+            Kind::Own(_) | Kind::Frozen(_) | Kind::Backup(_) | Kind::Upload(_) => Requester::Plain,
         };
         let disk = match &kind {
             Kind::Follow(proxy) => proxy.record().id,
             Kind::Own(own) => own.disk(),
-            // These are never written, so their order does not matter.
-            Kind::Frozen(_) | Kind::Backup(_) => DiskId::nil(),
+            // No guest writes these, so their order does not matter.
+            Kind::Frozen(_) | Kind::Backup(_) | Kind::Upload(_) => DiskId::nil(),
         };
         let export = Export {
             kind,
@@ -247,6 +256,30 @@ impl Exports {
         }
     }
 
+    /// Opens the upload of the new disk `id`, for an operator. Returns its group of threads too.
+    fn find_upload(
+        &self,
+        name: &DiskName,
+        id: DiskId,
+        peer: &Peer,
+    ) -> Result<(UploadDevice, u64), Refusal> {
+        if peer
+            .identity()
+            .is_some_and(|it| it.role != tidewater_transport::Role::Operator)
+        {
+            return Err(Refusal::Forbidden(
+                "only an operator may upload a disk".into(),
+            ));
+        }
+        let found = self.0.records().find(|(_, record)| record.id == id);
+        (found.and_then(|(disk, record)| {
+            Some((disk.open_upload(&record)?, self.0.group_of_guest(&record)))
+        }))
+        .ok_or_else(|| {
+            Refusal::NotFound(format!("{name} is not waiting for an upload on this host"))
+        })
+    }
+
     /// Returns a backup that one of this host's copies of the disk exports, with its group of threads.
     fn find_backup(
         &self,
@@ -255,7 +288,12 @@ impl Exports {
         peer: &Peer,
     ) -> Result<(BackupDevice, u64), Refusal> {
         let found = self.find(name);
-        (found.iter()).try_for_each(|(_, record)| self.admit(peer, record))?;
+        let checked = found
+            .iter()
+            .filter(|_| !peer.identity().is_some_and(reads_backups));
+        checked
+            .map(|(_, record)| record)
+            .try_for_each(|it| self.admit(peer, it))?;
         let copies = found.map(|(disk, _)| disk.copies.borrow().clone());
         for copy in copies.unwrap_or_default().into_values() {
             match copy.open_backup(id) {
@@ -481,6 +519,7 @@ macro_rules! on_any {
             Kind::Own($device) => $call,
             Kind::Frozen($device) => $call,
             Kind::Backup($device) => $call,
+            Kind::Upload($device) => $call,
             Kind::Follow($device) => $call,
         }
     };

@@ -73,6 +73,8 @@ pub(crate) struct Disk {
     pub unopened: Mutex<Vec<Identity>>,
     /// The progress of a new disk whose first contents are being copied.
     pub filling: Arc<Mutex<Option<Filling>>>,
+    /// Where a client sends those contents, if the disk is uploaded.
+    pub(super) upload: Mutex<Option<super::fill::UploadInbox>>,
     /// The drive on which a copy was last begun.
     pub chosen_drive: Mutex<Option<DriveId>>,
     /// The last replica on this host to which the owner has tried to open a stream, until that replica is open.
@@ -101,6 +103,7 @@ impl Disk {
             missing: Mutex::default(),
             unopened: Mutex::default(),
             filling: Arc::default(),
+            upload: Mutex::default(),
             chosen_drive: Mutex::default(),
             called: Mutex::default(),
             owner_called_at: Mutex::default(),
@@ -494,6 +497,7 @@ impl Disk {
                 self.import_raw(record, path, is_declared_raw, is_moved)
                     .await
             }
+            Origin::Upload { data_bytes } => self.receive_upload(record, data_bytes).await,
             Origin::Qcow2 { path } => self.convert_qcow2(record, path).await,
             Origin::Template { disk, name } => self.copy_template(record, disk, name, find).await,
             Origin::Recovery { from } | Origin::CommonPoint { from, .. } => {

@@ -10,7 +10,7 @@ pub(crate) mod copy_store;
 pub(crate) mod cuts;
 pub(crate) mod disk;
 pub(crate) mod drive_watch;
-mod fill;
+pub(crate) mod fill;
 pub(crate) mod import;
 mod imported_file;
 mod last_points;

@@ -7,6 +7,11 @@ use tidewater_transport::{Identity, Role, is_volume_name};
 
 use crate::context::Context;
 
+/// Whether `client` may open the export of any backup. The checks below refuse it everything else.
+pub(crate) fn reads_backups(client: &Identity) -> bool {
+    client.role == Role::Backup
+}
+
 /// Refuses a `client` that may open no disk of this name. A guest's certificate is for the disk of its own name, Cinder's
 /// is for its volumes, and an operator's is for any.
 pub(crate) fn check_name(client: Option<&Identity>, name: &DiskName) -> Result<(), String> {

@@ -14,7 +14,7 @@ pub fn backup_export(disk: &DiskName, id: BackupId) -> String {
 }
 
 /// What a backup is of.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum BackupSubject {
     /// One disk.
@@ -22,6 +22,15 @@ pub enum BackupSubject {
     Disk(DiskName),
     /// All the disks of a VM, at one instant.
     Vm(String),
+}
+
+impl std::fmt::Display for BackupSubject {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Disk(disk) => disk.fmt(formatter),
+            Self::Vm(vm) => write!(formatter, "the VM {vm}"),
+        }
+    }
 }
 
 /// A request to begin a backup.

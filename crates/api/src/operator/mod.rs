@@ -3,6 +3,7 @@
 //! A request for a change refuses unknown fields. An older controller would otherwise ignore a new
 //! option, and do something that the operator did not ask for.
 
+mod archives;
 mod attachments;
 mod backups;
 mod disk_io;
@@ -22,6 +23,7 @@ mod slowness;
 mod upgrades;
 mod vms;
 
+pub use archives::*;
 pub use attachments::*;
 pub use backups::*;
 pub use disk_io::*;

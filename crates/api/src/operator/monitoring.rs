@@ -123,6 +123,8 @@ pub enum AlertKind {
     DriveShared,
     /// Clients at two addresses want to write through a disk's plain exports, and the second is kept out.
     SecondWriter,
+    /// A disk has missed a whole period of its schedule of off-site backups.
+    BackupOverdue,
 }
 
 impl AlertKind {
@@ -166,6 +168,7 @@ impl AlertKind {
         Self::ImageInPlace,
         Self::DriveShared,
         Self::SecondWriter,
+        Self::BackupOverdue,
     ];
 }
 

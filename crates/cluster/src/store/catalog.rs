@@ -30,6 +30,7 @@ use super::log::{EventsEntry, Log, OrderEntry};
 use super::machines::{Machines, VmEntry};
 use super::rollouts::{RolloutChange, Rollouts};
 use super::rules::{GroupEntry, Rules, RulesEntry};
+use super::schedules::ScheduleEntry;
 use crate::shared::{Shared, SortedTable, Table};
 
 /// Every entry of the registry, decoded, as of one revision.
@@ -58,6 +59,7 @@ pub struct Catalog {
     pub requests: OrdMap<uuid::Uuid, Versioned<RequestEntry>>,
     pub waivers: OrdMap<HostName, Versioned<Waiver>>,
     pub arrivals: OrdMap<HostName, Versioned<ArrivalEntry>>,
+    pub schedules: OrdMap<tidewater_api::ArchiveId, Versioned<ScheduleEntry>>,
     pub machines: Machines,
     pub rules: Rules,
     pub log: Log,
@@ -258,6 +260,9 @@ impl Catalog {
             EventsEntry::PREFIX => {
                 let events = decode::<EventsEntry>(change)?.map(|entry| entry.value.0);
                 (self.log).set(|log| &mut log.batches, id, events.unwrap_or_default());
+            }
+            ScheduleEntry::PREFIX => {
+                set(&mut self.schedules, change)?;
             }
             GroupEntry::PREFIX => {
                 set(&mut self.rules.groups, change)?;

@@ -70,6 +70,7 @@ entries! {
     "generation" / str => Generation,
     "waiver" / HostName => Waiver,
     "vm" / str => VmEntry,
+    "schedule" / tidewater_api::ArchiveId => super::ScheduleEntry,
     "rules" / str => super::RulesEntry,
     "group" / str => super::GroupEntry,
     "order" / str => super::OrderEntry,

@@ -21,6 +21,7 @@ mod log;
 mod machines;
 pub mod rollouts;
 mod rules;
+mod schedules;
 
 pub use self::catalog::{Catalog, CatalogChange};
 pub use self::compatibility::{DecodeError, Incompatible, decode, decode_stored_generation};
@@ -40,3 +41,4 @@ pub use self::machines::{
     Adoption, Failure, Migration, NamedMachine, Settling, Stage, Succession, VmEntry,
 };
 pub use self::rules::{GroupEntry, RulesEntry, forget_rules};
+pub use self::schedules::{Period, ScheduleEntry};

@@ -101,13 +101,25 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> boo
         (Role::Operator | Role::Controller, _) => true,
         (Role::Cinder | Role::Nova, path) => openstack::allows(role, name, method, path),
         // A client reads the mark before each POST.
-        (Role::Viewer | Role::Maintainer, ["v1", "registry", "mark"]) => method == Method::GET,
+        (Role::Viewer | Role::Maintainer | Role::Backup, ["v1", "registry", "mark"]) => {
+            method == Method::GET
+        }
         (_, ["v1", "registry", ..]) => false,
         (Role::Maintainer, path) => method == Method::GET || is_maintenance(method, path),
+        (
+            Role::Backup,
+            ["v1", "backups"]
+            | ["v1", "backups", "end"]
+            | ["v1", "archives", _, "schedule" | "due"],
+        ) => true,
+        (
+            Role::Backup,
+            ["healthz"] | ["v1", "disks"] | ["v1", "disks", _] | ["v1", "disks", _, "backups"],
+        ) => method == Method::GET,
         (Role::Viewer, _)
         | (Role::Host | Role::Libvirt | Role::Bridge, ["healthz"])
         | (Role::Host, ["v1", "disks", _, "location"]) => method == Method::GET,
-        (Role::Host | Role::Libvirt | Role::Bridge, _) => false,
+        (Role::Host | Role::Libvirt | Role::Bridge | Role::Backup, _) => false,
     }
 }
 

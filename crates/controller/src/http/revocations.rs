@@ -347,6 +347,7 @@ fn knows(catalog: &Catalog, role: Role, name: &str) -> bool {
         | Role::Maintainer
         | Role::Viewer
         | Role::Cinder
-        | Role::Bridge => false,
+        | Role::Bridge
+        | Role::Backup => false,
     }
 }

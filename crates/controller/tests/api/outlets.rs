@@ -127,6 +127,15 @@ async fn prepare(cluster: &mut Cluster) {
     for vm in ["one", "two"] {
         crate::placement::member(cluster, vm, "ash", None).await;
     }
+    let every_second = tidewater_api::SetSchedule {
+        vms: vec!["one".to_owned()],
+        every_seconds: Some(1),
+    };
+    cluster
+        .client
+        .set_schedule(tidewater_api::ArchiveId(1), &every_second)
+        .await
+        .unwrap();
     cluster.create("stuck", "ash").await;
     cluster.agents["beech"].state.lock().declines = true;
     cluster

@@ -29,14 +29,23 @@ const EXCLUSIVE: &[(&str, Role)] = &[
 
 /// The further roles that may use a route.
 const SHARED: &[(&str, &[Role])] = &[
-    ("GET /healthz", &[Host, Libvirt, Bridge, Cinder, Nova]),
+    (
+        "GET /healthz",
+        &[Host, Libvirt, Backup, Bridge, Cinder, Nova, Backup],
+    ),
     ("GET /v1/whoami", &[Cinder, Nova]),
-    ("GET /v1/registry/mark", &[Cinder, Nova]),
+    ("GET /v1/registry/mark", &[Cinder, Nova, Backup]),
     ("GET /v1/hosts", &[Cinder]),
     ("GET /v1/hosts/{host}", &[Cinder]),
     ("POST /v1/handovers", &[Nova]),
     ("POST /v1/disks", &[Cinder]),
-    ("GET /v1/disks/{disk}", &[Cinder, Nova]),
+    ("GET /v1/disks", &[Backup]),
+    ("GET /v1/disks/{disk}", &[Cinder, Nova, Backup]),
+    ("GET /v1/disks/{disk}/backups", &[Backup]),
+    ("POST /v1/backups", &[Backup]),
+    ("POST /v1/backups/end", &[Backup]),
+    ("PUT /v1/archives/{archive}/schedule", &[Backup]),
+    ("GET /v1/archives/{archive}/due", &[Backup]),
     ("DELETE /v1/disks/{disk}", &[Cinder]),
     ("GET /v1/disks/{disk}/location", &[Host]),
     ("PUT /v1/disks/{disk}/attachments/{host}", &[Cinder, Nova]),

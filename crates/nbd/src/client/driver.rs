@@ -13,6 +13,7 @@ use tidewater_device::{Error, PAYLOAD_BYTES_MAX, Reply, Request};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use super::handshake::Context;
 use super::replies;
 use crate::error::ProtocolError;
 use crate::outbox::{Frame, Outbox};
@@ -103,12 +104,11 @@ impl Call {
     }
 }
 
-/// Runs the connection until it fails or the client is dropped. `allocation_id` is the number that
-/// the server gave to the `base:allocation` context.
+/// Runs the connection until it fails or the client is dropped. Block status is asked in `context`.
 pub(super) async fn drive(
     stream: impl AsyncRead + AsyncWrite,
     mut queue: mpsc::Receiver<Call>,
-    allocation_id: Option<u32>,
+    context: Option<Context>,
 ) {
     let (reader, writer) = tokio::io::split(stream);
     let reader = BufReader::with_capacity(RECEIVE_BUFFER_BYTES, reader);
@@ -118,7 +118,7 @@ pub(super) async fn drive(
     };
     let outcome = tokio::select! {
         biased;
-        outcome = receive(reader, &in_flight, allocation_id) => outcome,
+        outcome = receive(reader, &in_flight, context) => outcome,
         outcome = send(writer, &mut queue, &in_flight) => outcome,
     };
     if let Err(error) = outcome {
@@ -175,7 +175,7 @@ async fn send(
 async fn receive(
     mut reader: impl AsyncRead + Unpin,
     in_flight: &InFlight,
-    allocation_id: Option<u32>,
+    context: Option<Context>,
 ) -> io::Result<()> {
     loop {
         let header = replies::read_header(&mut reader).await?;
@@ -187,7 +187,7 @@ async fn receive(
         let command = sent.ok_or(ProtocolError::UnknownCookie {
             cookie: header.cookie,
         })?;
-        let outcome = replies::read_body(&mut reader, header, &command, allocation_id).await?;
+        let outcome = replies::read_body(&mut reader, header, &command, context).await?;
         if let Some((_, reply_sender)) = in_flight.calls.lock().remove(&header.cookie)
             && reply_sender.send(outcome).is_err()
         {

@@ -13,8 +13,8 @@ use url::Url;
 use super::replies::read_exactly;
 use crate::error::{ProtocolError, UriError};
 use crate::protocol::{
-    OPTION_BYTES_MAX, allocation, export_flag, handshake_flag, info, magic, option, option_reply,
-    prefixed,
+    OPTION_BYTES_MAX, allocation, dirty_bitmap, export_flag, handshake_flag, info, magic, option,
+    option_reply, prefixed,
 };
 
 /// The port that IANA has assigned to NBD.
@@ -29,11 +29,24 @@ const REPLIES_PER_OPTION_MAX: usize = 16;
 pub(super) struct Export {
     pub size_bytes: u64,
     pub read_only: bool,
-    /// The server's number for the `base:allocation` context, if it offers that.
-    pub allocation_id: Option<u32>,
+    /// The context that block status is asked in, if the server offers that.
+    pub context: Option<Context>,
 }
 
-pub(super) async fn open(uri: &str, security: &Security) -> io::Result<(Connection, Export)> {
+/// A metadata context.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Context {
+    /// The server's number for it.
+    pub id: u32,
+    /// Otherwise it is `base:allocation`.
+    pub is_dirty_bitmap: bool,
+}
+
+pub(super) async fn open(
+    uri: &str,
+    dirty_bitmap: Option<&str>,
+    security: &Security,
+) -> io::Result<(Connection, Export)> {
     let uri = Url::parse(uri).map_err(UriError::Malformed)?;
     let name: Vec<u8> = percent_decode_str(uri.path().trim_start_matches('/')).collect();
     let handshake = async {
@@ -43,7 +56,7 @@ pub(super) async fn open(uri: &str, security: &Security) -> io::Result<(Connecti
             ask(&mut connection, option::STARTTLS, &[]).await?;
             connection = security.start_tls(connection).await?;
         }
-        let export = choose(&mut connection, &name).await?;
+        let export = choose(&mut connection, &name, dirty_bitmap).await?;
         Ok((connection, export))
     };
     tokio::time::timeout(TIMEOUT, handshake).await?
@@ -85,20 +98,31 @@ async fn greet(connection: &mut Connection) -> io::Result<()> {
         .await
 }
 
-/// Asks for structured replies and `base:allocation`, and then selects the export.
-async fn choose(connection: &mut Connection, name: &[u8]) -> io::Result<Export> {
+/// Asks for structured replies and for the dirty bitmap of that name or else `base:allocation`, and then selects the export.
+async fn choose(
+    connection: &mut Connection,
+    name: &[u8],
+    bitmap: Option<&str>,
+) -> io::Result<Export> {
     ask(connection, option::STRUCTURED_REPLY, &[]).await?;
 
     let one_query = [
         prefixed(name),
         1_u32.to_be_bytes().into(),
-        prefixed(allocation::NAME),
+        bitmap.map_or_else(
+            || prefixed(allocation::NAME),
+            |it| prefixed(format!("{}{it}", dirty_bitmap::PREFIX).as_bytes()),
+        ),
     ];
     let contexts = ask(connection, option::SET_META_CONTEXT, &one_query.concat()).await?;
     // A reply that is too short to hold a number counts as no offer of the context.
-    let allocation_id = contexts
+    let context = contexts
         .first()
-        .and_then(|context| context.as_slice().try_get_u32().ok());
+        .and_then(|context| context.as_slice().try_get_u32().ok())
+        .map(|id| Context {
+            id,
+            is_dirty_bitmap: bitmap.is_some(),
+        });
 
     let mut no_info_requests = prefixed(name);
     no_info_requests.put_u16(0);
@@ -110,7 +134,7 @@ async fn choose(connection: &mut Connection, name: &[u8]) -> io::Result<Export> 
     Ok(Export {
         size_bytes: export.try_get_u64()?,
         read_only: export.try_get_u16()? & export_flag::READ_ONLY != 0,
-        allocation_id,
+        context,
     })
 }
 

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use self::driver::Call;
-use self::handshake::Export;
+use self::handshake::{Context, Export};
 use crate::protocol::{REQUESTS_IN_FLIGHT_MAX, allocation};
 
 /// A connection to one export.
@@ -45,7 +45,21 @@ impl Client {
     /// Opens `nbd://HOST[:PORT]/EXPORT`, `nbds://...` or `nbd+unix:///EXPORT?socket=PATH`.
     /// Over TCP it uses TLS whenever `security` has it, whatever the scheme.
     pub async fn connect(uri: &str, security: &Security) -> io::Result<Self> {
-        let (connection, export) = handshake::open(uri, security)
+        Self::open(uri, None, security).await
+    }
+
+    /// Like [`Client::connect`], for a backup's export. In this client's extents, a hole is a range that has not changed
+    /// `since` the backup of that name.
+    pub async fn connect_for_changes(
+        uri: &str,
+        since: &str,
+        security: &Security,
+    ) -> io::Result<Self> {
+        Self::open(uri, Some(since), security).await
+    }
+
+    async fn open(uri: &str, dirty_bitmap: Option<&str>, security: &Security) -> io::Result<Self> {
+        let (connection, export) = handshake::open(uri, dirty_bitmap, security)
             .await
             .map_err(|error| io::Error::new(error.kind(), format!("cannot open {uri}: {error}")))?;
         Ok(Self::start(connection, export))
@@ -56,14 +70,17 @@ impl Client {
         let export = Export {
             size_bytes: 0,
             read_only: false,
-            allocation_id: Some(allocation::ID),
+            context: Some(Context {
+                id: allocation::ID,
+                is_dirty_bitmap: false,
+            }),
         };
         Self::start(stream, export)
     }
 
     fn start(stream: impl AsyncRead + AsyncWrite + Send + 'static, export: Export) -> Self {
         let (calls, queue) = mpsc::channel(REQUESTS_IN_FLIGHT_MAX);
-        let driver = tokio::spawn(driver::drive(stream, queue, export.allocation_id));
+        let driver = tokio::spawn(driver::drive(stream, queue, export.context));
         Self {
             calls,
             driver,

@@ -10,8 +10,11 @@ use bytes::{Buf, BufMut};
 use tidewater_device::{Error, Extent, Reply, SECTOR_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::handshake::Context;
 use crate::error::ProtocolError;
-use crate::protocol::{Command, ReplyForm, STRING_BYTES_MAX, allocation, chunk, command, magic};
+use crate::protocol::{
+    Command, ReplyForm, STRING_BYTES_MAX, allocation, chunk, command, dirty_bitmap, magic,
+};
 
 /// The longest block status reply that is accepted. This crate's server sends about 16 KiB at most.
 const STATUS_BYTES_MAX: usize = 1 << 20;
@@ -56,7 +59,7 @@ pub(super) async fn read_body(
     reader: &mut (impl AsyncRead + Unpin),
     header: Header,
     command: &Command,
-    allocation_id: Option<u32>,
+    context: Option<Context>,
 ) -> io::Result<Result<Reply, Error>> {
     let form = header.form;
     let expects_content = matches!(command.kind, command::READ | command::BLOCK_STATUS);
@@ -102,11 +105,14 @@ pub(super) async fn read_body(
             length: length @ ..=STATUS_BYTES_MAX,
         } if command.kind == command::BLOCK_STATUS => {
             let mut body = &read_exactly(reader, length).await?[..];
-            let context = body.try_get_u32()?;
-            if Some(context) != allocation_id {
-                return Err(ProtocolError::UnrequestedContext { context }.into());
-            }
-            Ok(Reply::Extents(decode_extents(body, command.length)?))
+            let id = body.try_get_u32()?;
+            let context = (context.filter(|it| it.id == id))
+                .ok_or(ProtocolError::UnrequestedContext { context: id })?;
+            Ok(Reply::Extents(decode_extents(
+                body,
+                command.length,
+                context,
+            )?))
         }
         _ => {
             let command = *command;
@@ -116,7 +122,11 @@ pub(super) async fn read_body(
 }
 
 /// Decodes a block status reply, and cuts it off at the `uncovered` bytes that were asked about.
-fn decode_extents(mut body: &[u8], mut uncovered: u32) -> io::Result<Vec<Extent>> {
+fn decode_extents(
+    mut body: &[u8],
+    mut uncovered: u32,
+    context: Context,
+) -> io::Result<Vec<Extent>> {
     let mut extents = Vec::new();
     loop {
         let length = body.try_get_u32()?.min(uncovered);
@@ -124,7 +134,10 @@ fn decode_extents(mut body: &[u8], mut uncovered: u32) -> io::Result<Vec<Extent>
         if length == 0 || !u64::from(length).is_multiple_of(SECTOR_BYTES) {
             return Err(ProtocolError::ExtentLength { length }.into());
         }
-        let hole = state & allocation::HOLE == allocation::HOLE;
+        let hole = match context.is_dirty_bitmap {
+            true => state & dirty_bitmap::DIRTY == 0,
+            false => state & allocation::HOLE == allocation::HOLE,
+        };
         extents.push(Extent {
             length: length.into(),
             hole,

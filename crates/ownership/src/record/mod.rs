@@ -198,6 +198,11 @@ pub enum Origin {
         /// The operator has given the file up, so that it is taken and not only read.
         is_moved: bool,
     },
+    /// A client writes the data to an export of the first copy's host.
+    Upload {
+        /// How much it has announced.
+        data_bytes: u64,
+    },
 }
 
 /// One copy of a disk, and the host that stores it.
@@ -508,6 +513,7 @@ impl DiskRecord {
                 | Origin::Raw { .. }
                 | Origin::Qcow2 { .. }
                 | Origin::Template { .. }
+                | Origin::Upload { .. }
         );
         is_copied && self.epoch == Epoch::UNINITIALIZED && !self.deleted
     }

@@ -263,6 +263,7 @@ pub fn copy_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
 /// The space that the image of a disk which is being created will take, as far as that is known.
 fn first_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
     let template = match &record.origin {
+        Origin::Upload { data_bytes } => return *data_bytes,
         Origin::Template { disk, .. } => cluster.catalog.disks.get(disk),
         _ => None,
     };
@@ -297,7 +298,7 @@ pub fn fill_limit(cluster: &Cluster, host: &HostName) -> Option<FillLimit> {
             !record.provisioning.is_thick()
                 && (catalog.disks.get(disk)).is_some_and(|it| it.owner.host == *host)
         }
-        Origin::Zeroes => false,
+        Origin::Zeroes | Origin::Upload { .. } => false,
         _ => true,
     };
     let filled =

@@ -21,19 +21,27 @@ pub struct NewDisk {
     pub host: HostName,
 }
 
-/// Completes `request`, or says why no such disk can be made.
-pub fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<NewDisk> {
+/// Completes `request`, or says why no such disk can be made. A disk that is to be uploaded has `upload_bytes`.
+pub fn new_disk(
+    cluster: &Cluster,
+    request: &CreateDisk,
+    upload_bytes: Option<u64>,
+) -> ApiResult<NewDisk> {
     let template = match &request.from {
         Some(name) => Some(&cluster.record(name)?.value),
         None => None,
     };
     let size_bytes = (request.size_bytes.or(template.map(|it| it.size_bytes)))
         .ok_or_else(|| ApiError::invalid("give the disk's size, or a disk to copy"))?;
-    let origin = template.map_or(Ok(Origin::Zeroes), |it| copy_of(cluster, it, size_bytes))?;
+    let untemplated =
+        upload_bytes.map_or(Origin::Zeroes, |data_bytes| Origin::Upload { data_bytes });
+    let origin = template.map_or(Ok(untemplated), |it| copy_of(cluster, it, size_bytes))?;
     let is_thick = request.provisioning.is_thick();
     let data_bytes = match is_thick {
         true => size_bytes,
-        false => template.map_or(0, |it| cluster.allocated_bytes(&it.owner)),
+        false => template.map_or(upload_bytes.unwrap_or(0), |it| {
+            cluster.allocated_bytes(&it.owner)
+        }),
     };
 
     let name = &request.name;
@@ -61,7 +69,10 @@ pub fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<NewDisk> {
     (sites.check_seat(&host, &wants, Seat::Disks))
         .map_err(|why| placement::refusal(name, &host, &why))?;
     // On the template's own host the copy may share its blocks, and so need no space.
-    if is_thick || template.is_some_and(|template| template.owner.host != host) {
+    if is_thick
+        || upload_bytes.is_some()
+        || template.is_some_and(|template| template.owner.host != host)
+    {
         capacity::expect_room(cluster, &host, name, &[data_bytes])?;
     }
     capacity::expect_may_provision(cluster, &host, size_bytes)?;

@@ -157,6 +157,7 @@ pub fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
     check_differences(cluster, &mut firing);
     check_waiting_disks(cluster, &mut firing);
     check_disputed_names(cluster, &mut firing);
+    crate::schedules::check(cluster, &mut firing);
     crate::rollout::check_rollouts(cluster, &mut firing);
     if let Some(message) = held_back_alert(cluster) {
         firing.about_host(AlertKind::FailoverHeldBack, None, message);

@@ -42,7 +42,8 @@ pub fn can_judge(cluster: &Cluster, (kind, disk, host): &AlertKey) -> bool {
     let subject = record.zip(host);
     match kind {
         // The registry says all that these need.
-        PatchFailed | RolloutHalted | CopyKept | CopyDiffers | StandbySharesRack => true,
+        PatchFailed | RolloutHalted | CopyKept | CopyDiffers | StandbySharesRack
+        | BackupOverdue => true,
         HostDown | HostFull | HostSpaceLow | HostOvercommitted | DriveUnavailable
         | GuestFailing | SecondWriter => knows_hosts,
         HostsSilent => cluster.seconds_listening() >= UP_SECONDS,

@@ -2,6 +2,7 @@
 //! them.
 
 mod adoption;
+mod archives;
 mod attachments;
 mod backups;
 mod dashboard;
@@ -27,6 +28,7 @@ mod vms;
 use clap::Subcommand;
 use tidewater_api::Client;
 
+pub(crate) use self::archives::ArchiveCommand;
 pub(crate) use self::dashboard::Dashboard;
 pub(crate) use self::manual::ManualCommand;
 pub(crate) use self::registry::RegistryCommand;

@@ -31,7 +31,7 @@ pub(crate) enum TlsCommand {
         /// The certificate authority's directory
         #[arg(value_name = "CA_DIR")]
         authority: PathBuf,
-        /// controller, host, libvirt, operator, maintainer, viewer, guest, cinder, nova or bridge
+        /// controller, host, libvirt, operator, maintainer, viewer, backup, guest, cinder, nova or bridge
         #[arg(long)]
         role: Role,
         /// The holder's name. For a host this is its agent's --name, and for a guest it is the

@@ -5,6 +5,7 @@
 //! event.
 
 mod adoption;
+mod archive;
 mod creation;
 mod host;
 mod progress;
@@ -22,6 +23,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::adoption::Cancellation;
+pub(crate) use self::archive::showing_progress;
 pub(crate) use self::creation::until_created;
 pub(crate) use self::host::until_safe;
 use self::progress::{Line, ProgressDisplay};

@@ -20,6 +20,7 @@ macro_rules! on_both_registries {
 }
 
 mod advice;
+mod archives;
 mod attachments;
 mod backups;
 mod bad_input;

@@ -110,6 +110,8 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
     writing.stop()?;
     guest.verify_whole_disk(&uri_through(&birch))?;
 
+    back_up_on_a_schedule(&ash, &controller)?;
+
     // On a slow machine the kills are too far apart to reach a limit, so ask systemd as well.
     for unit in [AGENT, CONTROLLER] {
         ensure!(
@@ -126,6 +128,28 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
         ash.unit_property(AGENT, "NRestarts")? == "0",
         "the agent on ash crashed"
     );
+    Ok(())
+}
+
+/// Sets the archive's service up as the manual says, and waits for its first points.
+fn back_up_on_a_schedule(host: &Container, controller: &str) -> Result<()> {
+    let (url, key) = (
+        "file:///var/lib/tidewater-archive",
+        "--key /etc/tidewater/archive.key",
+    );
+    host.shell(&format!(
+        "tidewater archive init {url} {key}
+         tidewater tls issue /var/lib/tidewater-authority --role backup --name nightly --out /etc/tidewater/backup
+         printf '%s\n' URL={url} CONTROLLERS={controller} 'OPTIONS=--all --every 10s --keep 1h' >/etc/tidewater/archive.conf
+         systemctl start tidewater-archive"
+    ))?;
+    wait_until("the service to back db up", TIMEOUT, || {
+        Ok(host
+            .shell(&format!("tidewater archive list {url} {key} db"))?
+            .contains("db"))
+    })?;
+    host.shell("systemctl stop tidewater-archive")?;
+    ensure!(host.unit_property("tidewater-archive", "Result")? == "success");
     Ok(())
 }
 

@@ -8,6 +8,7 @@ mod qcow2;
 mod raw;
 mod template;
 mod transfer;
+mod upload;
 
 use std::io;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tidewater_ownership::{DiskName, DiskRecord};
 use tidewater_volume::storage::is_out_of_space;
 use tidewater_volume::{NewImage, Volume, crash, unblock};
 
+pub(crate) use self::upload::{UploadDevice, UploadInbox};
 use crate::context::Context;
 use crate::drives::Drive;
 use crate::drives::Patience;

@@ -84,13 +84,23 @@ impl Filler {
             .ready_chunks(PIECES_IN_FLIGHT);
         let mut batches = std::pin::pin!(batches);
         while let Some(batch) = batches.next().await {
-            let batch = batch.into_iter().collect::<Result<Vec<_>, _>>()?;
-            let batch_bytes = batch.iter().map(|(_, data)| data.len() as u64).sum();
-            let image = Arc::clone(image);
-            self.expect_allowance(batch_bytes).await?;
-            self.with_room(move || write_data(&image, &batch)).await?;
-            self.count_copied(batch_bytes);
+            self.write(image, batch.into_iter().collect::<Result<_, _>>()?)
+                .await?;
         }
+        Ok(())
+    }
+
+    /// Writes each of `pieces` at its offset, apart from its zeroes.
+    pub(super) async fn write(
+        &self,
+        image: &Arc<NewImage>,
+        pieces: Vec<(u64, Bytes)>,
+    ) -> Result<(), FillError> {
+        let bytes = pieces.iter().map(|(_, data)| data.len() as u64).sum();
+        let image = Arc::clone(image);
+        self.expect_allowance(bytes).await?;
+        self.with_room(move || write_data(&image, &pieces)).await?;
+        self.count_copied(bytes);
         Ok(())
     }
 

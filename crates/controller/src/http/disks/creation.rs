@@ -52,7 +52,7 @@ async fn create_disk(
             size_bytes,
             origin,
             host,
-        } = disks::new_disk(cluster, &request)?;
+        } = disks::new_disk(cluster, &request, None)?;
         let (name, vm) = (request.name.clone(), request.vm.clone());
         let mut record = new_record(cluster, name, size_bytes, origin, new_copy_on(&host), vm)?;
         record.provisioning = request.provisioning;
@@ -101,7 +101,10 @@ async fn import_disk(
 }
 
 /// Decides the [`insertion`] of a disk whose host has been chosen for it, and so must suit its VM.
-fn placed(cluster: &Cluster, record: &DiskRecord) -> ApiResult<(RegistryUpdate, DiskId)> {
+pub(super) fn placed(
+    cluster: &Cluster,
+    record: &DiskRecord,
+) -> ApiResult<(RegistryUpdate, DiskId)> {
     let (update, vm) = (insertion(cluster, record)?, record.vm.as_deref());
     Ok((
         placement::arrive(cluster, update, vm, &record.owner.host)?,

@@ -1,5 +1,6 @@
 //! The calls on disks. This module shows them, and its submodules do the rest.
 
+mod archives;
 pub(crate) mod attachments;
 pub(crate) mod backups;
 pub(crate) mod creation;
@@ -28,6 +29,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(list_disks))
         .routes(routes!(show_disk, deletion::delete_disk))
         .routes(routes!(verification::verify_disk))
+        .merge(archives::routes())
 }
 
 /// Disks, by name.
