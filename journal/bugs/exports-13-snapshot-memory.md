@@ -29,3 +29,9 @@ After its first 16,384 pieces a snapshot saves scattered blocks with a write for
 
 On 2027-01-09 the story failed in three of five runs, on 0f31c232 and later, by 8 to 10 MiB for each GiB. With a template of 4.5 GiB the growth was 14 MiB over 3.4 GiB.
 The image's pending checksums are the suspect, and those have a bound, but that was not shown. No fix has been tried, and the story is expected to fail.
+
+## With layers
+
+A view's old blocks are now in [a layer](../history.md), whose index keeps 8,192 places in memory and the rest in a file. The test that counts the view's own allocations still passes, and the story still failed in nine of twelve runs, by 7 to 13 MiB for each GiB.
+So the growth is not in the view's structures. The agent goes from 9 threads to 18 while the copy reads, it maps three or four more huge pages of buffers, and one more arena of the allocator reaches 6 to 12 MiB.
+With a single arena the story failed by 6 MiB. Smaller steps for the index and for the saving, and reads that drop each old block at once, changed nothing, and were left out. What fills that arena has not been found.
