@@ -92,5 +92,6 @@ pub(crate) async fn stock(
             .await?;
         }
     }
+    println!("    the controllers have every record");
     population.await_standbys().await
 }
