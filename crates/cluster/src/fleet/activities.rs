@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::activity::{self, Activity};
@@ -25,7 +26,7 @@ pub fn shown_period(now: Seconds) -> u64 {
 /// A host says nothing about a period in which it was idle, so this also keeps what its silence can be trusted for.
 #[derive(Clone, Debug, Default)]
 pub struct Activities {
-    latest: VecDeque<Activity>,
+    latest: VecDeque<Arc<Activity>>,
     /// The periods that the host has reported on without a gap. The range ends with the one that was under way.
     known: Option<Range<u64>>,
 }
@@ -41,7 +42,7 @@ impl Activities {
         self.known = Some(unbroken.map_or(period + 1..period, |it| it.start..it.end.max(period)));
         if let Some(activity) = activity {
             self.latest.retain(|it| it.period != activity.period);
-            self.latest.push_front(activity);
+            self.latest.push_front(Arc::new(activity));
             self.latest.truncate(KEPT);
         }
         self
@@ -59,12 +60,12 @@ impl Activities {
 
     /// Returns the newest figures, if they are recent. They need not cover the same time as another host's.
     pub fn newest(&self, now: Seconds) -> Option<&Activity> {
-        (self.latest.front()).filter(|it| it.period >= shown_period(now))
+        (self.latest.front().map(Arc::as_ref)).filter(|it| it.period >= shown_period(now))
     }
 
     /// Returns the figures for `period`, unless they are unknown or the host was idle.
     pub fn of(&self, period: u64) -> Option<&Activity> {
-        (self.latest.iter()).find(|it| it.period == period && self.cover(period))
+        (self.latest.iter().map(Arc::as_ref)).find(|it| it.period == period && self.cover(period))
     }
 }
 

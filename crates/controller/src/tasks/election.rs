@@ -173,6 +173,8 @@ fn set_leading(controller: &Controller, leading: bool) {
         "this controller {}",
         if leading { "leads" } else { "no longer leads" }
     );
+    // This outlasts the writer, so that nobody waits while the former term's reports are freed.
+    let _former = controller.state.view();
     let mut state = controller.state.write();
     state.fleet = state.fleet.renewed(&state.catalog, &state.catalog);
     state.leading = leading;

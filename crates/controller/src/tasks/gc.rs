@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use imbl::OrdSet;
 use tidewater_cluster::fleet::FRESH_SECONDS;
 use tidewater_cluster::store::{HighWaterMarksEntry, RegistryUpdate};
 use tidewater_cluster::turns::Cursor;
@@ -67,17 +68,21 @@ fn due_high_water_marks(controller: &Controller, tick: usize) -> Vec<RegistryUpd
     // The next leader has only the registry to tell it whether a standby that is down has a recovery
     // point, so a standby's first high-water mark is stored at once.
     let unmarked = std::mem::take(&mut controller.state.write().fleet.unmarked);
-    let (mut due, mut still_unmarked) = (BTreeSet::new(), Vec::new());
+    let (mut due, mut still_unmarked) = (BTreeSet::new(), OrdSet::new());
     controller.scan(|cluster| {
         for record in cluster.catalog.records(&unmarked) {
             let standbys = record.standby_locations();
             for at in standbys.filter(|at| cluster.stored_high_water_mark(at).is_none()) {
-                still_unmarked.push(record.id);
+                still_unmarked.insert(record.id);
                 due.extend(standbys::has_unrecorded_point(cluster, at).then(|| at.host.clone()));
             }
         }
     });
-    (controller.state.write().fleet.unmarked).extend(still_unmarked);
+    {
+        // This adds the smaller set to the larger, which is usually the few new disks to all the others.
+        let unmarked = &mut controller.state.write().fleet.unmarked;
+        *unmarked = std::mem::take(unmarked).union(still_unmarked);
+    }
     // The other hosts take turns, so that the registry sees no bursts. A host that has fallen silent is
     // stored at once, because it will not tell the next leader itself.
     controller.read(|cluster| {
