@@ -419,8 +419,10 @@ fn a_file_that_was_reused_while_its_agent_was_down_is_not_recovered_from() -> Re
         let ash = cluster.node("ash");
         ash.stall_at("source-before-retire", 10 * TIMEOUT)?;
         cluster.operate("move start db --to birch")?;
+        // A stall that is still pending at the kill would strike the next agent.
         wait_until("the move", TIMEOUT, || {
-            Ok(cluster.cli().disk("db")?.owner == "birch")
+            let has_stalled = !ash.is_stall_pending("source-before-retire");
+            Ok(has_stalled && cluster.cli().disk("db")?.owner == "birch")
         })?;
         ash.kill();
         (File::options().write(true).open(path)?).write_all_at(b"another image", MIB / 2)?;
