@@ -220,6 +220,14 @@ pub trait File: Debug + Send + Sync {
     /// drive has a volatile cache. Nothing that ignores the map may write to the file afterwards. It blocks.
     fn start_hole_map(&self, _directory: &Arc<dyn Directory>) {}
 
+    /// Whether the file keeps such a map or will, and has yet to mark anything in it. No write may be under way.
+    fn can_pause_hole_map(&self) -> bool {
+        false
+    }
+
+    /// Leaves the map empty while it `is_paused`, so that the caller must undo the new blocks itself.
+    fn pause_hole_map(&self, _is_paused: bool) {}
+
     /// Syncs the file and removes the map that an earlier process has kept, if there is one. If it `undoes`, that
     /// process's unsynced writes to new blocks are undone first. It must come before any write.
     fn end_earlier_hole_map(

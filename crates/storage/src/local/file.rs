@@ -411,6 +411,16 @@ impl File for LocalFile {
         }
     }
 
+    fn can_pause_hole_map(&self) -> bool {
+        self.has_drive_cache && self.watch.get().is_some_and(undoing::Watch::has_unused_map)
+    }
+
+    fn pause_hole_map(&self, is_paused: bool) {
+        if let Some(watch) = self.watch.get() {
+            watch.is_map_paused.store(is_paused, Ordering::SeqCst);
+        }
+    }
+
     fn end_earlier_hole_map(&self, directory: &Arc<dyn Directory>, undoes: bool) -> io::Result<()> {
         self.replay_hole_map(directory, undoes)
     }

@@ -121,6 +121,11 @@ impl HoleMap {
         }))
     }
 
+    /// Whether nothing has ever been stored in this map.
+    pub(super) fn is_unused(&self) -> bool {
+        self.contents.lock().edits == 0
+    }
+
     /// Returns what must be put back after a loss of unsynced writes, in the order for that.
     pub(super) fn to_undo(&self) -> io::Result<Vec<(ByteRange, Former)>> {
         let (mut parts, mut filled, mut offset) = (Vec::new(), RangeSet::new(), 0);

@@ -545,6 +545,14 @@ impl File for Checksums {
         self.file.watch_new_blocks(witness)
     }
 
+    fn can_pause_hole_map(&self) -> bool {
+        self.file.can_pause_hole_map()
+    }
+
+    fn pause_hole_map(&self, is_paused: bool) {
+        self.file.pause_hole_map(is_paused);
+    }
+
     fn has_lost_new_blocks(&self) -> bool {
         self.file.has_lost_new_blocks()
     }

@@ -16,6 +16,7 @@
 //! [`pins`]. A [`StandbyGroup`] moves that instant on, and opens it for readers.
 
 mod change_log;
+pub(crate) mod fill_log;
 mod group;
 mod log;
 mod pins;

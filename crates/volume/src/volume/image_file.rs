@@ -18,7 +18,7 @@ use crate::image::sync_counter::{ROLLED_BACK, SyncCounter};
 use crate::legacy::in_place::{self, is_open_in_qemu};
 use crate::patience::Patience;
 use crate::provenance::{Evidence, FileHistory, Fit, Verdict, closed, judge, seal};
-use crate::replica::remove_pins;
+use crate::replica::{fill_log, remove_pins};
 use crate::state::{Cache, Identity, Staging, StateFile};
 use crate::storage::{Directory, File, HOLE_MAP_FILE, Word};
 use crate::tracking::discard_logs;
@@ -162,11 +162,13 @@ pub(super) fn open(
         file.end_earlier_hole_map(shared_directory, may_lose_writes)
     };
     (directory.reserve().spend(0, undo)).inspect_err(|_| image.store_failure())?;
-    witness.set(Word::PageCache, page_cache);
     seal::store(directory, identity, &image, is_newly_sealed)?;
     if let Some(checksums) = image.checksums() {
         checksums.attach(&image)?;
     }
+    let undoes = may_lose_writes && verdict.keeps_hole_map;
+    fill_log::end_earlier(directory, &image, identity.copy, &state.get(), undoes)?;
+    witness.set(Word::PageCache, page_cache);
     // The last process may have died between a flush and the next report.
     image.raise_sync_counter()?;
     Ok((image, verdict))
@@ -189,7 +191,7 @@ fn give_up_distrusted(
         stored_backups::distrust(directory)?;
     }
     if !verdict.keeps_hole_map {
-        remove_files(directory, &[HOLE_MAP_FILE])?;
+        remove_files(directory, &[HOLE_MAP_FILE, fill_log::FILL_LOG_FILE])?;
     }
     state.update(|state| {
         if verdict.fit == Fit::RolledBack {

@@ -252,6 +252,10 @@ impl File for Handle {
         self.operate(|inode| inode.seek_hole(offset))
     }
 
+    fn can_pause_hole_map(&self) -> bool {
+        true
+    }
+
     fn evict(&self, _bytes: ByteRange) {
         trace!("  {self}: evict");
         self.with(Inode::evict);

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use rustix::fs::FallocateFlags;
@@ -35,9 +35,18 @@ pub(super) struct Watch {
     /// Present on a file system that never shares blocks.
     written: Option<WrittenRanges>,
     hole_map: OnceLock<Arc<HoleMap>>,
+    pub is_map_paused: AtomicBool,
     /// The size of the file system's blocks, unless it has no map of them. It then keeps them in memory or on a
     /// server, or has checksums for them.
     block_bytes: Option<u64>,
+}
+
+impl Watch {
+    /// A write to a part of a larger block would also fill the rest, which its writer does not know.
+    pub(super) fn has_unused_map(&self) -> bool {
+        self.block_bytes == Some(BLOCK_BYTES)
+            && self.hole_map.get().is_none_or(|map| map.is_unused())
+    }
 }
 
 impl LocalFile {
@@ -49,6 +58,7 @@ impl LocalFile {
             written: (rustix::fs::fstatfs(&self.plain)?.f_type == libc::EXT4_SUPER_MAGIC)
                 .then(WrittenRanges::default),
             hole_map: OnceLock::new(),
+            is_map_paused: false.into(),
             block_bytes: extent_map::exists(&self.plain)?
                 .then(|| block_bytes.clamp(BLOCK_BYTES, SYSTEM_BLOCK_BYTES_MAX)),
         };
@@ -57,7 +67,8 @@ impl LocalFile {
     }
 
     pub(super) fn hole_map(&self) -> Option<&Arc<HoleMap>> {
-        self.watch.get()?.hole_map.get()
+        let watch = self.watch.get()?;
+        (watch.hole_map.get()).filter(|_| !watch.is_map_paused.load(Ordering::SeqCst))
     }
 
     /// See [`File::start_hole_map`].

@@ -2,9 +2,12 @@
 
 use std::io;
 
+use tidewater_ownership::Epoch;
+
 use super::{Replica, StagingArea};
 use crate::drive_queue::CopyQueue;
 use crate::image::{Room, WriteBatch};
+use crate::state::Checkpoint;
 use crate::write_op::WriteOp;
 
 impl Replica {
@@ -23,11 +26,42 @@ impl Replica {
             }
         })?;
         if is_admitted {
-            (self
-                .image
-                .write_blocking(WriteBatch::of_copy(writes, turns), Room::Free))
-            .inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))?;
+            let write =
+                || (self.image).write_blocking(WriteBatch::of_copy(writes, turns), Room::Free);
+            (self.fill_log.record(writes, write))
+                .inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))?;
         }
         Ok(is_admitted)
+    }
+
+    /// Lets a new replica do without its map of holes. Call this before a first pass.
+    pub(super) fn begin_fill_log(&self) -> io::Result<()> {
+        let state = self.state.get();
+        match state.checkpoint.is_none()
+            && self.point().is_none()
+            && state.epochs.won == Epoch::UNINITIALIZED
+        {
+            true => self.fill_log.begin(),
+            false => Ok(()),
+        }
+    }
+
+    /// Durably goes back to the map of holes. Other threads may be filling the image.
+    pub(super) fn end_fill_log(&self) -> io::Result<()> {
+        if !self.fill_log.exists() {
+            return Ok(());
+        }
+        self.fill_log.stop();
+        drop(self.filling.write());
+        self.fill_log.remove()
+    }
+
+    /// Syncs the image, so that `checkpoint` can be stored.
+    pub(super) fn sync_filled(&self, checkpoint: Option<Checkpoint>) -> io::Result<()> {
+        match checkpoint {
+            Some(checkpoint) if self.fill_log.sync_image(checkpoint)? => Ok(()),
+            Some(_) => self.end_fill_log(),
+            None => self.image.sync(),
+        }
     }
 }

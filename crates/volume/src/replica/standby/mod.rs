@@ -29,6 +29,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{CopyId, Cut, Epoch, Position};
 
 use super::change_log::ChangeLog;
+use super::fill_log::FillLog;
 use super::log::{Segment, StandbyLog};
 use super::pins::{PinnedCuts, Pins};
 use super::spill::{SPILL_FILES, Spill};
@@ -71,6 +72,7 @@ pub struct Replica {
     inner: Mutex<Inner>,
     /// Shared by those who write to the image without holding `inner`. It is taken first.
     filling: RwLock<()>,
+    fill_log: FillLog,
     /// Separate from `inner`, so that a report never waits while writes are applied to the image.
     points: Mutex<Points>,
     pinned_cuts: PinnedCuts,
@@ -195,6 +197,7 @@ impl Replica {
                 unchecked_bytes_left: 0,
             }),
             filling: RwLock::default(),
+            fill_log: FillLog::new(directory, image, copy),
             points: Mutex::default(),
             pinned_cuts,
             patience,
@@ -306,6 +309,8 @@ impl Replica {
         // The image may come from an earlier copy whose sync failed. Pages that were never written
         // look clean, and would compare equal.
         self.image.file().evict(0..self.image.size_bytes());
+        // A block that compares equal is not sent again, whatever the log says.
+        self.end_fill_log()?;
         self.state.update(|state| {
             let may_win = state.epochs.asked > state.epochs.fence;
             state.checkpoint = state.checkpoint.filter(|_| may_win).map(|old| Checkpoint {
@@ -314,7 +319,8 @@ impl Replica {
                 position: old.position,
             });
         })?;
-        self.forget_inheritance()
+        self.forget_inheritance()?;
+        self.begin_fill_log()
     }
 
     /// Notes that the following writes may come from as late as `position`. A copy with a recovery
@@ -376,7 +382,9 @@ impl Replica {
             match &mut inner.area {
                 StagingArea::Spill(spill) => spill.push_all(&writes, &self.image)?,
                 _ if self.point().is_none() => {
-                    (self.image).write_blocking(WriteBatch::of_copy(&writes, turns), Room::Free)?;
+                    let batch = WriteBatch::of_copy(&writes, turns);
+                    (self.fill_log)
+                        .record(&writes, || self.image.write_blocking(batch, Room::Free))?;
                 }
                 _ => {
                     let log = self.log(inner)?;
@@ -438,13 +446,16 @@ impl Replica {
     /// Makes everything that was received before this call durable, and stores `checkpoint`. A copy
     /// with no recovery point can go on applying writes meanwhile.
     pub fn save(&self, checkpoint: Checkpoint) -> io::Result<()> {
-        self.save_with(|state| state.checkpoint = Some(checkpoint))
+        self.save_with(Some(checkpoint), |state| {
+            state.checkpoint = Some(checkpoint)
+        })
     }
 
     /// Like [`Replica::save`], for the checkpoint of a cutover, with which the image is a whole disk.
     pub fn save_cutover(&self, checkpoint: Checkpoint) -> io::Result<()> {
         let has_point = self.point().is_some();
-        self.save_with(|state| {
+        self.fill_log.stop();
+        self.save_with(None, |state| {
             state.checkpoint = Some(checkpoint);
             if !has_point {
                 state.staging = Staging::CutOver;
@@ -457,6 +468,7 @@ impl Replica {
         if self.state.get().staging != Staging::CutOver {
             return Ok(());
         }
+        self.end_fill_log()?;
         self.state.update(|state| state.staging = Staging::Nothing)
     }
 
@@ -467,11 +479,16 @@ impl Replica {
             || (self.point().is_none() && self.state.get().staging != Staging::CutOver)
     }
 
-    fn save_with(&self, store: impl Fn(&mut State) + Copy) -> io::Result<()> {
+    /// The log of filled blocks is made to cover any `checkpoint`.
+    fn save_with(
+        &self,
+        checkpoint: Option<Checkpoint>,
+        store: impl Fn(&mut State) + Copy,
+    ) -> io::Result<()> {
         crash::point("checkpoint-before-sync");
         if self.point().is_none() {
             self.expect_no_damage()?;
-            self.image.sync()?;
+            self.sync_filled(checkpoint)?;
             crash::point("checkpoint-after-sync");
             return self.state.update(store);
         }
@@ -513,6 +530,7 @@ impl Replica {
     /// The pins are discarded, unless the copy `keeps_pins`.
     pub(crate) fn become_owner(&self, keeps_pins: bool) -> io::Result<()> {
         self.disconnect_readers();
+        self.fill_log.stop();
         drop(self.filling.write());
         let folder = &mut *self.folder.lock();
         let inner = &mut *self.inner.lock();

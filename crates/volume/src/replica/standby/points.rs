@@ -58,6 +58,9 @@ impl Replica {
         mut durably: bool,
     ) -> io::Result<()> {
         self.wait_for_folding()?;
+        if self.point().is_none() {
+            self.end_fill_log()?;
+        }
         let mut is_spill_damaged = false;
         let has_sealed_spill = self.run_step(|inner| {
             let newest = self.point();
