@@ -282,7 +282,9 @@ impl PeerTracker {
         if let Some(frozen_view) = &copy_batch.frozen_view {
             return self.read_instant(copy_batch, frozen_view, turns).await;
         }
-        let mut writes = Vec::with_capacity(copy_batch.holes.len() + copy_batch.data.len());
+        // The data comes first. Its reads load their pages of checksums all at once, and the holes need the same ones.
+        let data = self.read_data(copy_batch, turns).await?;
+        let mut writes = Vec::with_capacity(copy_batch.holes.len() + data.len());
         for &hole in &copy_batch.holes {
             // A write that landed here just before the batch was taken left no mark, so look again.
             for data in self.image.unchecked_data_in(self.bytes(hole)) {
@@ -291,7 +293,7 @@ impl PeerTracker {
             self.image.check_hole(hole).await?;
             writes.push(WriteOp::zero(self.bytes(hole)));
         }
-        writes.extend(self.read_data(copy_batch, turns).await?);
+        writes.extend(data);
         // After a failed sync, what was read may be older than what was written.
         self.image.check().map(|()| writes)
     }
