@@ -282,6 +282,9 @@ pub trait File: Debug + Send + Sync {
         self.sync()
     }
 
+    /// Hints that `runs`, which are in order, are about to be written together.
+    fn expect_writes(&self, _runs: &[ByteRange]) {}
+
     /// Hints that `bytes` will soon be synced, so that the device can start on them.
     fn start_writeback(&self, _bytes: ByteRange) {}
 

@@ -222,6 +222,7 @@ impl LocalFile {
     fn allocate_if_isolated(&self, bytes: ByteRange) {
         let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
         if next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
+            && !self.takes_space(&bytes)
             && let Err(error) = self.allocate(bytes)
         {
             tracing::debug!(%error, "cannot allocate blocks ahead of a write");
@@ -497,6 +498,19 @@ impl File for LocalFile {
 
     fn sync_with_attributes(&self) -> io::Result<()> {
         self.write_out_and_flush(false)
+    }
+
+    /// An allocation on ext4 waits for all of the file's writes, so those would otherwise be made one at a time.
+    fn expect_writes(&self, runs: &[ByteRange]) {
+        if self.is_huge_on_ext4() {
+            let mut end = None;
+            for run in runs
+                .iter()
+                .filter(|run| end.replace(run.end) != Some(run.start))
+            {
+                self.allocate_if_isolated(run.clone());
+            }
+        }
     }
 
     /// This does not wait for the writes, so it leaves any failure of theirs for the next sync to report.

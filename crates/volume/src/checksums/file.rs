@@ -570,6 +570,10 @@ impl File for Checksums {
         self.file.allocated_bytes()
     }
 
+    fn expect_writes(&self, runs: &[ByteRange]) {
+        self.file.expect_writes(runs);
+    }
+
     fn evict(&self, bytes: ByteRange) {
         self.file.evict(bytes);
     }
