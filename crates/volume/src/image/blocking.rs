@@ -45,6 +45,18 @@ impl Image {
         block_on(async { self.queue_write(offset, vec![data]).await })
     }
 
+    /// Whether `writes`, which are in order, are several trims within one hole, as between the extents of a first pass.
+    pub(super) fn changes_nothing(&self, writes: &[WriteOp]) -> io::Result<bool> {
+        let [first, .., last] = writes else {
+            return Ok(false);
+        };
+        let span = first.bytes().start..last.bytes().end;
+        self.check()?;
+        Ok(writes.iter().all(|it| it.data().is_none())
+            && self.is_hole(&span)?
+            && !self.has_spare_blocks(&span))
+    }
+
     /// Punches a hole. Part of a block cannot become a hole, so it is overwritten like any data.
     fn zero(&self, bytes: ByteRange) -> io::Result<()> {
         for part in self.data_at_ends(&bytes)? {

@@ -205,7 +205,11 @@ impl Image {
             return Ok(());
         }
         let image = Arc::clone(self);
-        unblock(move || (writes.iter()).try_for_each(|write| image.write_one(write, room))).await
+        let make = move || match image.changes_nothing(&writes)? {
+            true => Ok(()),
+            false => (writes.iter()).try_for_each(|write| image.write_one(write, room)),
+        };
+        unblock(make).await
     }
 
     /// Writes `data`, many writes at once. Returns those that must be made again from the reserve.
