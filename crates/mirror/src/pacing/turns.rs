@@ -45,8 +45,8 @@ pub(crate) struct Observation {
     pub is_comparing: bool,
     /// The rate of the narrowest shared link on the move's way, if it is known.
     pub link_bytes_per_second: Option<u64>,
-    /// Whether the move would fill its link if it could. It would not if it has a low rate limit, or
-    /// has lost its destination.
+    /// Whether the move would fill its link if it could. It would not if it has a low rate limit, copies
+    /// small pieces, or has lost its destination.
     pub wants_link: bool,
     /// Whether the move is picking up where it left off, and its stream has yet to open. Its warm-up
     /// begins only after that.

@@ -88,6 +88,8 @@ pub struct MirrorStats {
     pub is_copied: bool,
     /// Whether the copy is waiting for its reads, which are limited for the sake of guests.
     pub is_yielding: bool,
+    /// Whether the copy is in pieces so small that it cannot fill its link.
+    pub(crate) leaves_room: bool,
     /// Where the running stream's frames have lately been stuck most often.
     pub waits_for: Option<tidewater_waits::BottleneckKind>,
     /// Whether the move has no stream yet, because it waits in its host's [`crate::MoveQueue`].
@@ -223,6 +225,7 @@ impl Mirror {
             bytes_sent: resume_state.map_or(0, |resume_state| resume_state.bytes_sent),
             bytes_remaining: volume.image().allocated_bytes(),
             is_comparing: false,
+            leaves_room: false,
             is_copied: false,
             is_yielding: false,
             waits_for: None,

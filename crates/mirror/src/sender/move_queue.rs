@@ -144,13 +144,14 @@ impl MoveQueue {
 }
 
 fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
-    let (bytes_remaining, is_comparing, heard_at, is_sync_overdue) = {
+    let (bytes_remaining, is_comparing, heard_at, is_sync_overdue, leaves_room) = {
         let stats = mirror.stats.lock();
         (
             stats.bytes_remaining,
             stats.is_comparing,
             stats.heard_at,
             stats.is_sync_overdue,
+            stats.leaves_room,
         )
     };
     let is_silent =
@@ -175,7 +176,7 @@ fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
         link_bytes_per_second: is_drive_slow
             .then_some(SLOW_BYTES_PER_SECOND)
             .or(link_bytes_per_second),
-        wants_link: !is_limited && (is_resuming || !is_silent),
+        wants_link: !is_limited && !leaves_room && (is_resuming || !is_silent),
         is_resuming,
         has_room: for_links.fold(for_drives, Duration::max).is_zero()
             && !mirror.drive.is_yielding(now),

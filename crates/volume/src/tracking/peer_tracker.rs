@@ -83,6 +83,11 @@ impl CopyBatch {
         self.holes.iter().chain(&self.data).copied()
     }
 
+    /// Returns in how many pieces the batch's data lies.
+    pub fn piece_count(&self) -> usize {
+        self.data.len()
+    }
+
     /// Returns how much must be read from the image for this batch.
     pub fn data_bytes(&self) -> u64 {
         self.data.iter().map(|run| run.len_bytes()).sum()

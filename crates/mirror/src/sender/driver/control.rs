@@ -254,7 +254,9 @@ impl<'a> ControlLoop<'a> {
             outbound.plan_frames(now, unix_millis, &allowance)?;
             self.dispatch_items(outbound, &allowance, now)?;
         }
-        if let Some(progressed_at) = outbound.last_progress_at_full_depth() {
+        if let Some(progressed_at) = outbound.last_progress_at_full_depth()
+            && !self.leaves_room(outbound, now)
+        {
             let is_source_slow = self.stream.reads.has_waiting()
                 || 2 * lanes.jobs.reading_count() > lanes.count().into();
             budget.claim_drive(is_source_slow, progressed_at);
@@ -292,6 +294,13 @@ impl<'a> ControlLoop<'a> {
             outbound.deadline(now).max(now)
         };
         Ok((outbound.strictness_deadline(now)).map_or(wake_at, |at| at.min(wake_at)))
+    }
+
+    /// Returns whether other moves should copy beside this one, even though it waits for a drive.
+    fn leaves_room(&self, outbound: &Outbound, now: Instant) -> bool {
+        outbound.has_small_pieces()
+            && !outbound.is_destination_slow()
+            && self.stream.mirror.drive.queue.slow_room(now).is_none()
     }
 
     /// Opens the line to guests' threads for as long as the stream has no other work.
@@ -470,6 +479,7 @@ impl<'a> ControlLoop<'a> {
         let is_queued_behind_guests = reading_since.is_some()
             && mirror.drive.queue.is_limited_by_guests(now)
             && !self.stream.budget.is_link_bound(now);
+        let leaves_room = self.leaves_room(outbound, now) && !self.stream.budget.is_link_bound(now);
         let lateness = outbound.take_lateness();
         let is_limping;
         let waits_for_drive = reading_since.is_some()
@@ -488,6 +498,7 @@ impl<'a> ControlLoop<'a> {
             stats.bytes_remaining = bytes_remaining;
             stats.is_comparing = is_comparing;
             stats.is_copied = is_copied;
+            stats.leaves_room = leaves_room;
             stats.is_yielding = is_yielding;
             stats.is_outrun = outbound.is_outrun();
             stats.is_sending_instants = is_sending_instants;

@@ -22,6 +22,7 @@ mod mending;
 mod outrun;
 pub(crate) mod pre_sync;
 mod round;
+mod scatter;
 mod scrub_rest;
 mod slow_peer;
 mod sparing;
@@ -156,6 +157,7 @@ pub struct Outbound {
     /// `None` for a move's destination, which keeps no recovery points.
     standby: Option<StandbyState>,
     first_pass: FirstPass,
+    scatter: scatter::Scatter,
     /// The bytes that copying has earned as its share of the mirrored writes, and not yet used.
     copy_share_bytes: u64,
     checkpoints: Checkpoints,
@@ -299,6 +301,7 @@ impl Outbound {
         let number = highest_used_number(volume.epochs().won, last_checkpoint_number, resumed_from);
         let mut outbound = Self {
             first_pass: FirstPass::new(peer_tracker.unscanned_data_bytes()?, measurement, now),
+            scatter: Default::default(),
             copy_share_bytes: 0,
             volume: Arc::clone(volume),
             tracker,

@@ -79,6 +79,11 @@ impl Outbound {
         (self.in_flight.last_progress_at_full_depth()).filter(|_| self.has_blocks_to_copy())
     }
 
+    /// Returns whether the stream is copying pieces so small that it leaves a fast drive and a fast link partly idle.
+    pub(crate) fn has_small_pieces(&self) -> bool {
+        self.scatter.has_small_pieces()
+    }
+
     fn observe_sync_wait(&mut self, now: Instant) {
         // The standby is not late with a write that the owner's own device is holding up.
         let wanted = self.wanted().map(|wanted| {
@@ -284,6 +289,7 @@ impl Outbound {
             if let Some(verification) = &mut self.verification {
                 verification.note_sent(copy_batch.runs());
             }
+            self.scatter.count_batch(bytes, copy_batch.piece_count());
             self.checkpoints.count_copied(bytes);
             self.in_flight.plan(bytes, AckAction::CopyBatch);
             self.items.push_back(Item::Unread(copy_batch));

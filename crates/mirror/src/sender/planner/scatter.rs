@@ -1,0 +1,44 @@
+//! Tells whether a stream is copying small pieces.
+//!
+//! A file system takes those at a limited rate for each file, however idle its drive is. Such a stream cannot fill a fast
+//! link, so the moves behind it must not wait for it.
+
+/// A drive that fills a link of 25 Gb/s reads this much in the time that a file system needs for one piece.
+const SMALL_PIECE_BYTES: u64 = 128 << 10;
+/// Each batch makes the earlier ones count for one part in this many less. The value is a judgement.
+const FORGETTING: u64 = 8;
+
+/// The data of the latest copy batches, and the cost of their pieces.
+#[derive(Debug, Default)]
+pub(super) struct Scatter {
+    data_bytes: u64,
+    cost_bytes: u64,
+}
+
+impl Scatter {
+    pub(super) fn count_batch(&mut self, data_bytes: u64, pieces: usize) {
+        self.data_bytes = self.data_bytes - self.data_bytes / FORGETTING + data_bytes;
+        // Even a dense disk has a piece for each batch, however small the rate limits make that.
+        let cost_bytes = pieces.saturating_sub(1) as u64 * SMALL_PIECE_BYTES;
+        self.cost_bytes = self.cost_bytes - self.cost_bytes / FORGETTING + cost_bytes;
+    }
+
+    pub(super) fn has_small_pieces(&self) -> bool {
+        self.cost_bytes > self.data_bytes + FORGETTING
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_latest_batches_decide() {
+        let mut scatter = Scatter::default();
+        let verdicts = [(16 << 10, 1), (512 << 10, 32), (1 << 20, 2)].map(|(bytes, pieces)| {
+            (0..32).for_each(|_| scatter.count_batch(bytes, pieces));
+            scatter.has_small_pieces()
+        });
+        assert_eq!(verdicts, [false, true, false]);
+    }
+}
