@@ -23,11 +23,12 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use crc_fast::crc32_iscsi as crc;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{FallocateFlags, SeekFrom};
 use tidewater_bitmap::RangeSet;
 
@@ -52,6 +53,8 @@ const GROUP_SECTORS: u64 = 512;
 const MARKING_TIME_MAX: Duration = Duration::from_millis(5);
 /// No more separate writes are remembered between two syncs.
 const WRITTEN_RUNS_MAX: usize = 4096;
+/// A write to a hole waits for the clearing of at most this many runs, which takes about 0.2 ms.
+const SLICE_RUNS: usize = 64;
 
 type Bits = [u8; BITS_BYTES];
 
@@ -69,13 +72,19 @@ pub(super) struct HoleMap {
     /// The sectors that have marks, or may be about to get some. The lock is never held over I/O.
     marked: Mutex<RangeSet>,
     contents: Mutex<Contents>,
-    /// How many edits are durable. The lock is held during a sync.
-    synced: Mutex<u64>,
+    /// How many edits are durable.
+    synced: AtomicU64,
+    /// Held during a sync.
+    syncing: Mutex<()>,
+    /// Held during [`HoleMap::clear`], so that no sync ends while another is clearing its blocks. It is taken first.
+    clearing: Mutex<()>,
 }
 
 #[derive(Debug, Default)]
 struct Contents {
     edits: u64,
+    /// What `edits` was after the last one that marked or saved a block.
+    protecting_edits: u64,
     /// The `n` of each saved block.
     saved: BTreeMap<u64, u64>,
     free_places: BTreeSet<u64>,
@@ -117,7 +126,9 @@ impl HoleMap {
             written: Mutex::default(),
             marked: Mutex::default(),
             contents: Mutex::default(),
-            synced: Mutex::default(),
+            synced: 0.into(),
+            syncing: Mutex::default(),
+            clearing: Mutex::default(),
         }))
     }
 
@@ -172,36 +183,50 @@ impl HoleMap {
         }
         let mut is_whole = true;
         for (bytes, former) in parts {
+            let edits = contents.edits;
             let stored = match former {
                 Former::Shared(data) => self.save(&mut contents, bytes.start, data),
                 Former::Hole | Former::Unwritten => self.mark(&mut contents, bytes),
             };
+            if contents.edits > edits {
+                contents.protecting_edits = contents.edits;
+            }
             match stored {
                 Ok(is_stored) => is_whole &= is_stored,
                 Err(error) if is_out_of_space(&error) => return Ok(false),
                 Err(error) => return self.give_up(&mut contents, &error).map(|()| false),
             }
         }
+        // Marks that are durable already need not wait for the sync of a clearing.
+        let is_durable = self.synced.load(SeqCst) >= contents.protecting_edits;
         drop(contents);
-        self.commit().map(|()| is_whole)
+        match is_durable {
+            true => self.drive.cache.check(),
+            false => self.commit(),
+        }
+        .map(|()| is_whole)
     }
 
     /// Keeps rule 2 for a good sync, which has `covered` these writes of `list`. The caller must still make sure that
     /// no other flush has failed meanwhile.
     pub(super) fn clear(&self, list: &NewBlocks, covered: u64) -> io::Result<()> {
-        let mut contents = self.contents.lock();
+        let _clearing = self.clearing.lock();
         let written = std::mem::take(&mut *self.written.lock());
-        let (mut blocks, uncovered) = list.blocks(covered);
+        let mut blocks = list.blocks();
         blocks.extend(written.iter());
-        uncovered.iter().for_each(|run| blocks.remove(run));
-        let cleared = match contents.is_broken {
-            true => Err(io::Error::other("an earlier write has failed")),
-            false => (blocks.iter()).try_for_each(|run| self.clear_run(&mut contents, run)),
-        };
-        if let Err(error) = cleared {
-            return self.give_up(&mut contents, &error);
+        for slice in Vec::from_iter(blocks.iter()).chunks(SLICE_RUNS) {
+            let mut contents = self.contents.lock();
+            if contents.is_broken {
+                break;
+            }
+            // A write is listed before it looks at its marks, so this sees each that relies on one.
+            let runs = list.without_uncovered(slice, covered);
+            if let Err(error) = (runs.iter()).try_for_each(|run| self.clear_run(&mut contents, run))
+            {
+                return self.give_up(&mut contents, &error);
+            }
+            MutexGuard::unlock_fair(contents);
         }
-        drop(contents);
         self.commit()
     }
 
@@ -325,14 +350,14 @@ impl HoleMap {
     /// Makes the edits so far durable. Callers that arrive together share one sync.
     fn commit(&self) -> io::Result<()> {
         let wanted = self.contents.lock().edits;
-        let mut synced = self.synced.lock();
+        let _syncing = self.syncing.lock();
         // The file then stays, because this is the very fault that it is there for.
         self.drive.cache.check()?;
         let mut contents = self.contents.lock();
         if contents.is_broken {
             let error = io::Error::other("an earlier write has failed");
             return self.give_up(&mut contents, &error);
-        } else if *synced >= wanted {
+        } else if self.synced.load(SeqCst) >= wanted {
             return Ok(());
         }
         let edits = contents.edits;
@@ -344,7 +369,7 @@ impl HoleMap {
         match (self.drive.cache)
             .flush_unconfirmed(|| self.drive.flusher.sync(&self.file, true, &mut receipt))
         {
-            Ok(()) => *synced = edits,
+            Ok(()) => self.synced.store(edits, SeqCst),
             Err(error) if is_out_of_space(&error) => {
                 self.give_up(&mut self.contents.lock(), &error)?;
             }

@@ -16,6 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -30,6 +31,8 @@ use crate::{Witness, Word};
 /// A file is synced once it has listed this many writes, or has saved [`SAVED_SLOTS`] blocks. Both are judgements.
 const SLOTS: u64 = 16_384;
 const SAVED_SLOTS: u64 = 1024;
+/// Clearing this many scattered writes from a map of holes takes about 15 ms.
+const EARLY_SYNC_WRITES: u64 = 2048;
 const SLOT_BYTES: u64 = 16;
 const TABLE_BYTES: u64 = SLOTS * SLOT_BYTES;
 const PAGES: ByteRange = TABLE_BYTES..TABLE_BYTES + SAVED_SLOTS * BLOCK_BYTES;
@@ -70,6 +73,8 @@ struct List {
     table_pages: BTreeSet<u64>,
     /// Counts the listed writes that have ended.
     ended: u64,
+    /// What `ended` was when the last sync began.
+    ended_at_sync: u64,
     is_lost: bool,
 }
 
@@ -195,7 +200,9 @@ impl NewBlocks {
 
     /// Call before the file is synced, and pass the result to [`NewBlocks::end_sync`].
     pub(super) fn begin_sync(&self) -> u64 {
-        self.list.lock().ended
+        let list = &mut *self.list.lock();
+        list.ended_at_sync = list.ended;
+        list.ended
     }
 
     /// Takes the writes that a good sync has `covered` off the list. A failure keeps them all there.
@@ -223,17 +230,45 @@ impl NewBlocks {
         }
     }
 
-    /// Returns the numbers of all listed blocks, and of those whose writes are not among the `covered` ones.
-    pub(super) fn blocks(&self, covered: u64) -> (RangeSet, RangeSet) {
-        let (mut all, mut uncovered) = (RangeSet::new(), RangeSet::new());
-        for ((start, _), entry) in &self.list.lock().entries {
-            let blocks = BlockRange::covering(*start..entry.end);
-            all.insert(blocks.numbers());
-            if entry.ended.is_none_or(|ended| ended > covered) {
-                uncovered.insert(blocks.numbers());
+    /// Returns the numbers of all listed blocks.
+    pub(super) fn blocks(&self) -> RangeSet {
+        let runs = Vec::from_iter(
+            self.list
+                .lock()
+                .entries
+                .iter()
+                .map(|(key, it)| key.0..it.end),
+        );
+        (runs
+            .into_iter()
+            .map(|run| BlockRange::covering(run).numbers()))
+        .collect()
+    }
+
+    /// Returns the blocks of `runs` that have no listed write but `covered` ones.
+    pub(super) fn without_uncovered(&self, runs: &[Range<u64>], covered: u64) -> RangeSet {
+        let (mut blocks, list) = (RangeSet::from_iter(runs.iter().cloned()), self.list.lock());
+        for run in runs {
+            let keys = ((run.start * BLOCK_BYTES).saturating_sub(ENTRY_BYTES_MAX), 0)
+                ..(run.end * BLOCK_BYTES, 0);
+            for ((start, _), entry) in list.entries.range(keys) {
+                if entry.ended.is_none_or(|ended| ended > covered) {
+                    blocks.remove(BlockRange::covering(*start..entry.end).numbers());
+                }
             }
         }
-        (all, uncovered)
+        blocks
+    }
+
+    /// Returns true for one caller, once many writes have been listed since a sync began. If that one syncs the file, the
+    /// others need not all wait for a far longer sync when the list is full.
+    pub(super) fn take_early_sync(&self) -> bool {
+        let list = &mut *self.list.lock();
+        let is_due = list.ended >= list.ended_at_sync + EARLY_SYNC_WRITES;
+        if is_due {
+            list.ended_at_sync = list.ended;
+        }
+        is_due
     }
 
     /// Whether any of `bytes` is in a new block.

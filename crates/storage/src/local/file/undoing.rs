@@ -157,6 +157,7 @@ impl LocalFile {
             return Ok((None, guard));
         };
         self.cache.check()?;
+        listed.needs_sync |= watch.list.take_early_sync();
         let protect = move || {
             let is_protected = map.protect(&parts);
             listed.needs_sync |= !matches!(is_protected, Ok(true));
