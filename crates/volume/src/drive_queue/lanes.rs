@@ -8,9 +8,9 @@ use parking_lot::{Condvar, Mutex};
 use super::{DriveQueue, discount};
 use crate::storage::Access;
 
-/// A lane's frame counts as this many times smaller than a queued request. The lane sleeps while it waits, and
-/// spends about half of its turn on waking up (`journal/lanes-that-write.md`).
-const LANE_DISCOUNT: u64 = 2;
+/// A lane's frame counts as this many times smaller than a queued request. The lane spends most of its turn on waking up
+/// and on checksums. With 2, a guest of depth 1 held a copy to half of 25 Gb/s (`journal/thin-disks.md`).
+const LANE_DISCOUNT: u64 = 4;
 
 /// The frames that the lanes of one stream have on a drive, each on a thread of its own.
 ///
