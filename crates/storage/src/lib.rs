@@ -38,6 +38,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use tidewater_bitmap::RangeSet;
 use tidewater_device::Buffer;
 use tidewater_ownership::DiskId;
 
@@ -282,8 +283,13 @@ pub trait File: Debug + Send + Sync {
         self.sync()
     }
 
-    /// Hints that `runs`, which are in order, are about to be written together.
-    fn expect_writes(&self, _runs: &[ByteRange]) {}
+    /// Whether the latest writes would have been faster after [`File::expect_writes`]. This never blocks.
+    fn needs_notice(&self) -> bool {
+        false
+    }
+
+    /// Hints that `runs` are about to be written. It may give them their space.
+    fn expect_writes(&self, _runs: &RangeSet) {}
 
     /// Hints that `bytes` will soon be synced, so that the device can start on them.
     fn start_writeback(&self, _bytes: ByteRange) {}

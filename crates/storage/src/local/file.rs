@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures_util::TryFutureExt;
 use rustix::fs::{Advice, FallocateFlags, SeekFrom, XattrFlags};
 use rustix::io::Errno;
+use tidewater_bitmap::RangeSet;
 use tidewater_device::Buffer;
 use tidewater_ownership::DiskId;
 
@@ -45,6 +46,8 @@ pub(super) struct LocalFile {
     /// Opened when it is first needed.
     direct: OnceLock<Arc<Direct>>,
     is_huge_on_ext4: OnceLock<bool>,
+    /// Set when a queued write has had to allocate its own blocks, until a batch has needed none.
+    has_allocated_late: AtomicBool,
     /// Set once a write has failed that was synced too. The kernel tells no later sync of that.
     has_failed_sync: AtomicBool,
     cache: Arc<DriveCache>,
@@ -65,6 +68,7 @@ impl LocalFile {
             plain: Arc::new(file),
             direct: OnceLock::new(),
             is_huge_on_ext4: OnceLock::new(),
+            has_allocated_late: false.into(),
             has_failed_sync: false.into(),
             watch: OnceLock::new(),
         })
@@ -162,7 +166,9 @@ impl LocalFile {
         };
         let file = Arc::clone(self);
         let allocate = move || {
-            file.allocate_if_isolated(bytes);
+            if file.allocate_if_isolated(bytes) {
+                file.has_allocated_late.store(true, Ordering::Relaxed);
+            }
             transfer
         };
         let transfer = helpers.run(allocate).await;
@@ -219,14 +225,15 @@ impl LocalFile {
     /// or fail for lack of space. An explicit allocation is not rounded up.
     ///
     /// A failure only skips the allocation. The write that follows reports any error that matters.
-    fn allocate_if_isolated(&self, bytes: ByteRange) {
+    /// Returns whether it has tried.
+    fn allocate_if_isolated(&self, bytes: ByteRange) -> bool {
         let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
-        if next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
-            && !self.takes_space(&bytes)
-            && let Err(error) = self.allocate(bytes)
-        {
+        let is_isolated = next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
+            && !self.takes_space(&bytes);
+        if is_isolated && let Err(error) = self.allocate(bytes) {
             tracing::debug!(%error, "cannot allocate blocks ahead of a write");
         }
+        is_isolated
     }
 
     #[expect(clippy::disallowed_methods, reason = "it blocks")]
@@ -500,15 +507,18 @@ impl File for LocalFile {
         self.write_out_and_flush(false)
     }
 
-    /// An allocation on ext4 waits for all of the file's writes, so those would otherwise be made one at a time.
-    fn expect_writes(&self, runs: &[ByteRange]) {
+    fn needs_notice(&self) -> bool {
+        self.has_allocated_late.load(Ordering::Relaxed)
+    }
+
+    /// An allocation on ext4 waits for all of the file's reads and writes, and keeps later ones waiting.
+    fn expect_writes(&self, runs: &RangeSet) {
         if self.is_huge_on_ext4() {
-            let mut end = None;
-            for run in runs
+            let allocated = runs
                 .iter()
-                .filter(|run| end.replace(run.end) != Some(run.start))
-            {
-                self.allocate_if_isolated(run.clone());
+                .filter(|run| self.allocate_if_isolated(run.clone()));
+            if allocated.count() == 0 {
+                self.has_allocated_late.store(false, Ordering::Relaxed);
             }
         }
     }

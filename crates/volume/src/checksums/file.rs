@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures_util::future::join;
+use tidewater_bitmap::RangeSet;
 use tidewater_device::{Buffer, SECTOR_BYTES};
 
 use super::Checksums;
@@ -570,7 +571,11 @@ impl File for Checksums {
         self.file.allocated_bytes()
     }
 
-    fn expect_writes(&self, runs: &[ByteRange]) {
+    fn needs_notice(&self) -> bool {
+        self.file.needs_notice()
+    }
+
+    fn expect_writes(&self, runs: &RangeSet) {
         self.file.expect_writes(runs);
     }
 

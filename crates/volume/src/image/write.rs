@@ -142,11 +142,8 @@ impl Image {
         let (data, trims): (Vec<_>, _) =
             (writes.flat_map(|it| it.split(request_bytes))).partition(|it| it.data().is_some());
         self.write_in_order(trims, room).await?;
-        if turns.is_some() && data.len() > 1 {
-            let runs = adjacent_runs(&data, request_bytes);
-            let runs = Vec::from_iter(
-                runs.map(|(run, bytes)| run[0].bytes().start..run[0].bytes().start + bytes),
-            );
+        if data.len() > 1 && self.file.needs_notice() {
+            let runs = data.iter().map(WriteOp::bytes).collect();
             let file = Arc::clone(&self.file);
             unblock(move || file.expect_writes(&runs)).await;
         }
