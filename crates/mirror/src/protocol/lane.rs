@@ -54,6 +54,22 @@ impl Placeholder {
         self.payload_bytes.min(FRAME_BYTES_MAX as u64)
     }
 
+    /// Returns the ranges that probably get data. A copy batch lists those after its holes.
+    pub(crate) fn likely_data(&self) -> &[ByteRange] {
+        let mut left = self.payload_bytes();
+        let data = self.writes.iter().rev().take_while(|run| {
+            let rest = left.checked_sub(run.end.saturating_sub(run.start));
+            left = rest.unwrap_or(left);
+            rest.is_some()
+        });
+        let first = self.writes.len() - data.count();
+        if left == 0 {
+            &self.writes[first..]
+        } else {
+            &[]
+        }
+    }
+
     /// Returns the ranges that the frame writes, if it does nothing else and they are plausible.
     pub(crate) fn writes(&self) -> Option<&[ByteRange]> {
         let is_plausible = (1..=RANGES_MAX).contains(&self.writes.len())

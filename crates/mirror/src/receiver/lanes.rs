@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewater_bitmap::RangeSet;
 use tidewater_volume::{CopyQueue, DriveQueue, LaneQueue, Volume};
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock, oneshot, watch};
@@ -55,6 +56,10 @@ struct Junction {
     decompressor: Arc<Decompressor>,
     tickets: Mutex<Tickets>,
     announced: Notify,
+    /// Where the announced frames will write. The next lane tells the image of them all at once.
+    expected: Mutex<RangeSet>,
+    /// Held meanwhile, so that no frame is written before that.
+    expecting: Mutex<()>,
     /// Each ticket with a clearance holds this, until its frame has been written.
     may_write: Arc<RwLock<()>>,
     writing_lanes: AtomicU64,
@@ -101,6 +106,8 @@ impl Lanes {
             decompressor: Arc::clone(decompressor),
             tickets: Mutex::default(),
             announced: Notify::new(),
+            expected: Mutex::default(),
+            expecting: Mutex::default(),
             may_write: Arc::default(),
             writing_lanes: 0.into(),
             bytes_read: 0.into(),
@@ -141,6 +148,10 @@ impl Admission<'_> {
     /// Announces that frame `number` comes on a lane.
     pub(super) fn expect(&self, number: u64, clearance: Option<Clearance>) -> LaneResult {
         let (done, result) = oneshot::channel();
+        let likely_data = clearance
+            .iter()
+            .flat_map(|it| it.likely_data.iter().cloned());
+        self.junction.expected.lock().extend(likely_data);
         let clearance = clearance.zip(Arc::clone(&self.junction.may_write).try_read_owned().ok());
         let mut tickets = self.junction.tickets.lock();
         tickets.by_number.insert(number, Ticket { clearance, done });
@@ -200,6 +211,19 @@ impl Junction {
         }
     }
 
+    /// Tells the image of all announced frames, unless it has been told of the one with this `clearance`.
+    fn pass_on_expected(&self, clearance: &Clearance) {
+        let _expecting = self.expecting.lock();
+        let mut expected = self.expected.lock();
+        if (clearance.likely_data.iter())
+            .any(|run| expected.overlapping(run.clone()).next().is_some())
+        {
+            let runs = std::mem::take(&mut *expected);
+            drop(expected);
+            self.volume.replica().expect_writes(&runs);
+        }
+    }
+
     /// Does as much with `frame` as a lane may, and returns what is left for its turn.
     fn take_in(
         &self,
@@ -211,6 +235,7 @@ impl Junction {
             return Ok(frame);
         };
         self.writing_lanes.fetch_add(1, Relaxed);
+        self.pass_on_expected(&clearance);
         let bytes = frame.1.len() as u64;
         let write = || clearance.write(&self.volume, frame, &CopyQueue::default());
         let written = self.turns.in_turn(bytes, write);

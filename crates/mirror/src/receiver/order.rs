@@ -37,6 +37,8 @@ pub struct Order {
 #[derive(Debug)]
 pub struct Clearance {
     bytes: RangeSet,
+    /// Those of the bytes that probably get data.
+    pub(super) likely_data: Vec<ByteRange>,
     reached: Option<Position>,
 }
 
@@ -56,7 +58,13 @@ impl Order {
             _ => None,
         };
         let on_lane = (touched.as_deref()).filter(|_| matches!(message, Message::OnLane(_)));
-        let clearance = on_lane.and_then(|writes| self.clear(writes));
+        let mut clearance = on_lane.and_then(|writes| self.clear(writes));
+        if let (Some(clearance), Message::OnLane(placeholder)) = (&mut clearance, message) {
+            let runs = placeholder.likely_data().iter();
+            clearance
+                .likely_data
+                .extend(runs.filter(|run| run.end <= volume.size_bytes()).cloned());
+        }
         self.unapplied.push_back(touched);
         clearance
     }
@@ -77,7 +85,11 @@ impl Order {
         let mut earlier = self.unapplied.iter();
         let is_free = earlier.all(|frame| frame.as_ref().is_some_and(|it| it.iter().all(is_apart)));
         let reached = self.reached;
-        is_free.then_some(Clearance { bytes, reached })
+        is_free.then_some(Clearance {
+            bytes,
+            likely_data: Vec::new(),
+            reached,
+        })
     }
 }
 

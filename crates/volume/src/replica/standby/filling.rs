@@ -2,9 +2,10 @@
 
 use std::io;
 
+use tidewater_bitmap::RangeSet;
 use tidewater_ownership::Epoch;
 
-use super::{Replica, StagingArea};
+use super::{Replica, StagingArea, expect_room};
 use crate::drive_queue::CopyQueue;
 use crate::image::{Room, WriteBatch};
 use crate::state::Checkpoint;
@@ -32,6 +33,14 @@ impl Replica {
                 .inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))?;
         }
         Ok(is_admitted)
+    }
+
+    /// Hints that `runs` will soon be filled. It blocks.
+    pub fn expect_writes(&self, runs: &RangeSet) {
+        let bytes = runs.iter().map(|run| run.end - run.start).sum();
+        if expect_room(&*self.directory, bytes).is_ok() {
+            self.image.file().expect_writes(runs);
+        }
     }
 
     /// Lets a new replica do without its map of holes. Call this before a first pass.
