@@ -26,6 +26,18 @@ pub enum SocketHold {
     Path,
 }
 
+/// Judges the `looks`, which are newest first. A move's wait for its turn is over once two in a row show something else.
+fn verdict(looks: &VecDeque<Option<BottleneckKind>>) -> Option<BottleneckKind> {
+    let is_turn = |look: &Option<_>| *look == Some(BottleneckKind::Turn);
+    let has_turn = !looks.iter().take(2).any(is_turn);
+    let count = |look: &_| looks.iter().filter(|other| *other == look).count();
+    let current = looks
+        .iter()
+        .copied()
+        .filter(|look| !(has_turn && is_turn(look)));
+    (current.max_by_key(count).flatten()).filter(|_| looks.len() >= LOOKS_MIN)
+}
+
 impl Stream<'_> {
     /// Keeps [`crate::MirrorStats::waits_for`] current. It sleeps for as long as the peer is caught up.
     pub(super) async fn watch_bottleneck(&self) -> Infallible {
@@ -44,9 +56,7 @@ impl Stream<'_> {
             sleep(LOOK_INTERVAL).await;
             looks.push_front(self.waits_for(Instant::now()));
             looks.truncate(LOOKS_MAX);
-            let count = |look: &_| looks.iter().filter(|other| *other == look).count();
-            let commonest = looks.iter().copied().max_by_key(count).flatten();
-            self.mirror.stats.lock().waits_for = commonest.filter(|_| looks.len() >= LOOKS_MIN);
+            self.mirror.stats.lock().waits_for = verdict(&looks);
         }
     }
 
@@ -82,6 +92,24 @@ impl Stream<'_> {
             Some(SocketHold::Peer) => Some(BottleneckKind::DestinationDrive),
             None if jobs.has_waiting() => held_by.or(Some(BottleneckKind::Processor)),
             None => held_by.or(is_owed.then_some(BottleneckKind::DestinationDrive)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_move_whose_turn_has_come_names_what_limits_it_now() {
+        let (turn, drive) = (
+            Some(BottleneckKind::Turn),
+            Some(BottleneckKind::DestinationDrive),
+        );
+        let mut looks = VecDeque::from([turn; LOOKS_MAX]);
+        for expected in [turn, drive] {
+            looks.push_front(drive);
+            assert_eq!(verdict(&looks), expected);
         }
     }
 }
