@@ -237,7 +237,7 @@ impl Streams {
             rank: job.map_or(replica.copy.0 >> 2 | 1 << 63, |job| job.rank),
             is_background: record.is_background(replica),
             must_converge: job.is_some(),
-            is_held: job.is_some_and(|job| job.held),
+            is_held: job.is_some_and(|job| job.held && !job.background),
             lanes_above_bytes_per_second: self.copy.context.config.lanes_above,
             compression: self.copy.context.compression(),
         }

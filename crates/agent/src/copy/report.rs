@@ -195,12 +195,10 @@ impl LocalCopy {
         } = outgoing_move;
         let stats = mirror.stats();
         let status = *mirror.status().borrow();
-        let is_held = self
-            .record_cache
-            .record()?
-            .moving
-            .as_ref()
-            .is_some_and(|job| job.held);
+        // A move that is only prepared makes no write wait.
+        let is_ready = (self.record_cache.record()?.moving.as_ref()).is_some_and(|job| {
+            job.held && (status.is_ready || (job.background && status.is_caught_up))
+        });
         let mut move_stats = outgoing_move.move_stats(Duration::ZERO);
         let phase = match handed_over {
             Some((at, _)) if now.saturating_duration_since(*at) > FINAL_STATS_RETENTION => {
@@ -212,7 +210,7 @@ impl LocalCopy {
             }
             None if outgoing_move.switching_since.is_some() => Phase::Switching,
             None if self.volume.gate().is_refusing() => return None,
-            None if status.is_ready && is_held => Phase::Ready,
+            None if is_ready => Phase::Ready,
             None if status.is_mirroring => Phase::Mirroring,
             None => Phase::Copying,
         };

@@ -66,7 +66,7 @@ pub struct Status {
     pub is_mirroring: bool,
     /// Whether the peer lacks nothing but the guest's latest writes, which are on their way.
     pub is_caught_up: bool,
-    /// Whether the peer also has every write that has been acknowledged. A background stream need only be caught up.
+    /// Whether the peer also has every write that has been acknowledged.
     pub is_ready: bool,
     /// Whether guests should stop waiting for this stream. It is disconnected or stuck, or its peer
     /// is silent, limps, or has left a guest's request unconfirmed for too long.

@@ -278,7 +278,7 @@ impl<'a> ControlLoop<'a> {
         outbound.mirror_strictly(is_held, now, &allowance);
         self.apply_backpressure(outbound, &allowance);
         budget.set_queued(outbound.has_blocks_to_copy());
-        self.publish(outbound, &allowance, now);
+        self.publish(outbound, now);
         outbound.answer_writes();
         self.note_view_failure(outbound);
         if outbound.taken_frames() > taken_frames {
@@ -463,7 +463,7 @@ impl<'a> ControlLoop<'a> {
     }
 
     /// Updates the mirror's statistics and status.
-    fn publish(&self, outbound: &mut Outbound, allowance: &SendAllowance, now: Instant) {
+    fn publish(&self, outbound: &mut Outbound, now: Instant) {
         let mirror = self.stream.mirror;
         let resume_state = outbound.resume_state();
         let is_mirroring = outbound.is_mirroring_whole_disk();
@@ -547,7 +547,7 @@ impl<'a> ControlLoop<'a> {
             is_connected: true,
             is_mirroring,
             is_caught_up,
-            is_ready: is_caught_up && !is_lost && (outbound.is_ready() || allowance.is_background),
+            is_ready: is_caught_up && !is_lost && outbound.is_ready(),
             is_lost,
         };
         mirror
