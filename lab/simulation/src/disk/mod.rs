@@ -110,7 +110,6 @@ struct State {
     /// Whether the disk is still full when its host starts again.
     stays_full: bool,
     hole_searches: u64,
-    syncs: u64,
     /// Whether queued writes stay in flight.
     holds_writes: bool,
     /// How many writes were queued while that was so, and have not ended.
@@ -371,11 +370,6 @@ impl Disk {
     /// Returns whether the drive has dropped writes of the image from its cache since the last restart.
     pub(crate) fn has_undone_writes(&self) -> bool {
         self.0.lock().has_undone_writes
-    }
-
-    /// Returns how often a file or the directory has been synced.
-    pub fn syncs(&self) -> u64 {
-        self.0.lock().syncs
     }
 
     /// Returns how often a file was searched for its next hole, which walks all data up to that hole.
