@@ -13,7 +13,7 @@ use tidewater_rig::{Cli, Node, wait_for};
 use super::{Nemesis, outage::Outage, weighted};
 use crate::{
     harness::{Aftermath, Aim, COMMAND_TIMEOUT, may_fail, sleep_ms},
-    history::{Fault, FaultKind, RECOVERY, Recovery, SECOND, Time},
+    history::{Fault, FaultKind, Order, RECOVERY, Recovery, SECOND, Time},
     waits,
 };
 
@@ -212,16 +212,23 @@ impl<'a> Nemesis<'a> {
             .unwrap_or_default();
         let subjects = self.harness.subjects();
         for disk in listed {
-            if subjects.iter().all(|subject| subject.name != disk.name) {
-                let delete = || {
-                    self.harness
-                        .ask(|cli| cli.run(&["disk", "delete", &disk.name, "--force"]))
-                };
-                if delete().value.is_err() && disk.waiting.is_some() {
-                    may_fail(waits::end_wait(self.harness, &disk.name, None));
-                    delete();
-                }
+            if subjects.iter().any(|subject| subject.name == disk.name) {
+                continue;
+            }
+            if self.delete_by_force(&disk.name).is_err() && disk.waiting.is_some() {
+                may_fail(waits::end_wait(self.harness, &disk.name, None));
+                may_fail(self.delete_by_force(&disk.name));
             }
         }
+    }
+
+    /// If the disk has been under test, the order goes into its history, where it explains the end of its move.
+    fn delete_by_force(&self, disk: &str) -> Result<()> {
+        let delete = |cli: &Cli| cli.run(&["disk", "delete", disk, "--force"]);
+        if self.harness.history.lock().disks.contains_key(disk) {
+            let order = Order::Other(format!("disk delete {disk}"));
+            return self.harness.order(disk, order, delete);
+        }
+        Ok(self.harness.ask(delete).value?)
     }
 }
