@@ -54,7 +54,7 @@ def standby_is_promoted(disk):
     promoted = command(f'standby promote {disk}').code == 0
     judge(53, promoted or how != 'none', 'a sound standby was not promoted')
     if promoted:
-        audit_without(['ash'], guest, (16, 54))
+        audit_without(['ash'], guest, (16, 54, 243))
     end(disk, guest)
 
 
@@ -82,7 +82,7 @@ def evacuation_is_returned(disk):
             start(host)
         returning.join()
         if judge(32, show(disk)['owner'] == host, f'the disk has not come back after the change {how}'):
-            audit_without([elsewhere], guest, (1, 16))
+            audit_without([elsewhere], guest, (1, 16, 243))
         end(disk, guest)
 
 
@@ -108,4 +108,21 @@ def ready_move_has_every_write(disk):
     end(disk, guest)
 
 
-play([standby_is_promoted, evacuation_is_returned, ready_move_has_every_write], keep_logs_and_clean)
+def prepared_move_gets_ready(disk, standby=None):
+    guest = busy(disk, 'ash', standby)
+    evacuation = tw('evacuate --host ash --prepare')['id']
+
+    def states():
+        return [move['state'] for move in tw(f'evacuation show {evacuation}')['moves']]
+
+    judge(31, eventually(lambda: states() == ['ready']), lambda: f'the prepared move stays {states()}')
+    judge(31, show(disk)['owner'] == 'ash', 'a preparation has handed a disk over')
+    tw(f'evacuation cancel {evacuation}')
+    end(disk, guest)
+
+
+def prepared_move_to_the_standby_gets_ready(disk):
+    prepared_move_gets_ready(disk, 'birch')
+
+
+play([standby_is_promoted, evacuation_is_returned, ready_move_has_every_write, prepared_move_gets_ready, prepared_move_to_the_standby_gets_ready], keep_logs_and_clean)
