@@ -36,6 +36,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [old-orders-and-overlays](old-orders-and-overlays.md) | what may end or start a VM under libvirt |
 | [failed-flushes](failed-flushes.md) | treating a failed flush as a power cut |
 | [strict-mirroring](strict-mirroring.md) | a write during a ready move waits for the destination, and what that costs |
+| [thin-disks](thin-disks.md) | why a thin disk's move was slow, and the log that replaces the map of holes |
 | [new-blocks](new-blocks.md) | undoing the writes to new blocks after a failed flush |
 | [witness](witness.md) | telling a harmless change of a copy's files from a rollback |
 | [stopped-clusters](stopped-clusters.md) | protocol 12: old registries are taken over, imported files are copied before use, and old releases are stored samples |

@@ -56,7 +56,7 @@ It exists only on drives with a volatile cache. There each write to a hole and e
 - a write to a hole that is newer than its neighbours' marks;
 - each write to a shared block, which is also saved in 8 KiB.
 
-The rates were not measured.
+The rates were not measured. A replica that begins empty keeps [a log of its filled blocks](thin-disks.md) instead.
 
 ## What remains
 

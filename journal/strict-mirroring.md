@@ -21,6 +21,22 @@ Only a held move is ever `ready`, so an evacuation without `--hold` or libvirt p
 The controller shows the state, and may be down, so the source cannot wait for it to hear. It reports at 500 ms, and lets the guest go at 600 ms. A frame's own age counts, and not the peer's silence, so a
 destination that answers steadily and late is given up too. It then gets 2 s of probation.
 
+## The cost
+
+A held move of a thin disk of 2 TiB, with both agents on one busy machine, and before [the log of filled blocks](thin-disks.md). Each figure is one run's writes per second.
+
+| guest | window | strict |
+| --- | --- | --- |
+| depth 1 | 7,650 | 287 |
+| depth 32 | 5,447 | 2,932 |
+| depth 1, flushing | 1,395 | 298 |
+
+A guest that keeps sixteen writes of 1 MiB in flight under `--limit 5MB` was ready after 21 s, and now is not after 25 s.
+
+## A wrong guess
+
+A prepared move to an async standby gets no grant, so it waited for a strictness that could not come, and was never ready. It is now ready without that, so its writes do not wait.
+
 ## The tests
 
 `lab/simulation/tests/convergence.rs` has four, which begin with `a_write_during_a_ready_move_is_acknowledged_once_the_destination_has_it`.
