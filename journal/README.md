@@ -106,6 +106,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | file | subject |
 | --- | --- |
 | [one-log](one-log.md) | a flush is one durable write to one log, and an unflushed write waits in shared memory |
+| [one-flush](one-flush.md) | stamped sectors and the log's own records take the place of three more flushes |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [parallel-flush](parallel-flush.md) | an owner and its sync standby sync at once, driven by the guest's own thread |
 | [standby-buffer](standby-buffer.md) | a sync standby acknowledges unflushed writes from shared memory |
