@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId, Position};
-use tidewater_volume::storage::{Reserve, WithReserve};
+use tidewater_volume::storage::{Directory, Reserve, WithReserve};
 use tidewater_volume::{BlockRange, FrozenView, Heritage, Identity, Succession, Volume};
 
 use crate::agent::Agent;
@@ -257,6 +257,20 @@ impl Host {
     pub(crate) fn image(&self) -> Stamps {
         let read = || self.volume.image().read(0..self.volume.size_bytes());
         stamps_of(&self.disk.without_faults(read).expect("the disk is sound"))
+    }
+
+    /// Like [`Host::image`], but if the drive has failed a flush, this returns what its file still holds.
+    pub(crate) fn image_even_if_stopped(&self) -> Stamps {
+        if !self.disk.has_failed_flush() {
+            return self.image();
+        }
+        let mut data = vec![0; crate::disk::index(self.volume.size_bytes())];
+        let read = || {
+            let file = self.disk.open(&self.volume.identity().image)?;
+            file.expect("a copy has its image").read_at(&mut data, 0)
+        };
+        self.disk.without_faults(read).expect("it can be read");
+        stamps_of(&data)
     }
 
     /// Returns whether the image cannot be relied on until the copy has been opened again.

@@ -21,7 +21,7 @@ impl World {
             self.is_guest_paused(),
             "a destination wins only while the source's gate is closed"
         );
-        let found = self.peers[peer as usize].image();
+        let found = self.peers[peer as usize].image_even_if_stopped();
         expect_equal(
             &found,
             &self.guest.current,
