@@ -80,6 +80,13 @@ def maintainers(disk):
         judge(242, 'viewer' not in command(f'{line} --dry-run', TIDEWATER_TLS=VIEWER).errors, f'a viewer cannot make a dry run of `{line}`')
         judge((93, 242), command(line, TIDEWATER_TLS=VIEWER).code == 1 and state() == before, f'a viewer has changed something with `{line}`')
 
+def backup_services(disk):
+    tls = issue('backup', 'nightly')
+    for line in 'disk delete db --force', 'standby remove db', 'disk resize db --size 1G', f'disk create {disk} --size 1M', 'host cordon elm', 'move start db --to elm', f'registry backup {ROOT}/{disk}':
+        answer = command(line, TIDEWATER_TLS=tls); judge(264, answer.code == 1 and 'backup' in answer.errors, f'`{line}` as a backup service: {answer}')
+    judge(264, not opens(export('ash', 'follow/db', tls)), 'a backup service opened a live disk')
+    assert command(f'backup begin db --name {disk}', TIDEWATER_TLS=tls).code == command(f'backup end db --name {disk} --abandon', TIDEWATER_TLS=tls).code == 0
+
 def browsers(_):
     own = f'https://{IP}:7400'
     for headers in {'Origin': 'https://example.org'}, {'Origin': 'https://example.org', 'Tidewater-Dashboard': '1'}, {'Origin': 'null'}, {'Origin': own}, {'Origin': own, 'Tidewater-Dashboard': '1'}:
@@ -206,4 +213,4 @@ def keep_logs_and_clean():
     if os.environ.get('RIG_LOGS'): sp.run(f'mkdir -p $RIG_LOGS; cp {ROOT}/*.log $RIG_LOGS', shell=True)
     rig.clean()
 
-play([strangers, other_tenants, roles, maintainers, browsers, imports, revocation, tokens, hostile_input, captured_host], keep_logs_and_clean, settle)
+play([strangers, other_tenants, roles, maintainers, backup_services, browsers, imports, revocation, tokens, hostile_input, captured_host], keep_logs_and_clean, settle)
