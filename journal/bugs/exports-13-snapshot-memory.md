@@ -34,4 +34,8 @@ The image's pending checksums are the suspect, and those have a bound, but that 
 
 A view's old blocks are now in [a layer](../history.md), whose index keeps 8,192 places in memory and the rest in a file. The test that counts the view's own allocations still passes, and the story still failed in nine of twelve runs, by 7 to 13 MiB for each GiB.
 So the growth is not in the view's structures. The agent goes from 9 threads to 18 while the copy reads, it maps three or four more huge pages of buffers, and one more arena of the allocator reaches 6 to 12 MiB.
-With a single arena the story failed by 6 MiB. Smaller steps for the index and for the saving, and reads that drop each old block at once, changed nothing, and were left out. What fills that arena has not been found.
+With a single arena the story failed by 6 MiB. Smaller steps for the index and for the saving, and reads that drop each old block at once, changed nothing, and were left out.
+
+A count of every live allocation, by its size, shows where it goes. From the first to the last third of the load, what was in use grew by 2.6 MiB, and the allocator's free space by 2 MiB.
+The buffers of single pages rose from 6 to 11.5 MiB as the saving began, because a slower guest has more writes staged, and then stood still. Of a heap of 47 MiB, 27 were free.
+The likely cause is that each such page is allocated with an alignment of 4 KiB, which leaves a gap as large beside it. To cut them from slabs, as the larger buffers are (`device/buffer.rs`), has not been tried.
