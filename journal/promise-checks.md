@@ -475,3 +475,21 @@ On a drive with a delay of 5 ms, a first read waited 0.57 s behind 100 writes an
 So the wait is one queue of the drive's time, and nothing hung. The disk that recovered in 35 s had no such read, and its lateness is not explained beyond the load.
 
 **The story of review 42 had gone blind.** It looked for the old bytes, but the lost block now fails its checksum. The flush still succeeds, so the limit stands. The story now takes any read but the new bytes for a loss.
+
+## The second reading of the changes in file format 7
+
+Before each change to storage or to a stream was merged, somebody who had not written it read it, and then put faults beside its weakest steps. That came to over 600 power cuts. These are the finds, which are all fixed.
+
+| what was found | how | its test |
+| --- | --- | --- |
+| An older image was served after a move, if its owner had stored no write in its epoch (P212). | the trial `damage` | that trial |
+| A backup read new data after an older or shortened layer had been put back (P70). | reading | the trial `history` |
+| Pruning deleted the last backup of a disk that had left its VM (P262). | reading | the archive's own tests |
+| A caller's clock let a deleted disk's certificate open its namesake (P92). | reading | `old_certificate_opens_a_namesake.py` |
+| A kill in a long trim made sound blocks fail their checksums (P5). | reading | `kill_in_a_long_trim.py` |
+| A plain writer stalled for 40 s under handoffs that followed each other (P56). | a story | `plain_writers_take_turns.py` |
+| A prepared move to a disk's standby never got `ready` (P31). | the torture rig | the trial `returns` |
+
+The same run of the torture rig reported `MoveFaked` by its own error. It deletes the disks that a restore has brought back, and did not record that order, which rightly ends a move.
+
+The 25 stories of fixed defects that need the cloud, and the 122 that need VMs, all pass. Most ran on 6d85be04.
