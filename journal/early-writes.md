@@ -54,7 +54,7 @@ These are requests a second with a sync standby, in one run each of `tidewater-b
 
 The standby's position lags its contents until the next recovery point, which takes up to 200 ms. If the owner's storage is rolled back by so little, the owner is no longer rebuilt
 from the standby. It serves as after a power cut: the writes that it lacks were not flushed, and its guests are disconnected.
-[docs/rollbacks.md](../docs/rollbacks.md#which-faults-are-covered) names the one case in which they are not.
+[docs/reboots.md](../docs/reboots.md#which-faults-are-covered) names the one case in which they are not.
 
 ## What a review found
 

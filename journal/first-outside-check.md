@@ -84,7 +84,7 @@ Their state is as of 8a026bc. None lost data.
 3. **A promotion over an owner that was only killed, paused or cut off drops its guests.** Four connections at 8a026bc. *Documented in guests.md.*
 4. **The second of two overlapping promotions exited 1 and advised `disk recover`,** though the disk had been promoted. *Not seen since fa0bab5, which addresses it; it was rare.*
 5. **A restore during a handoff left a disk with no active copy, and no alert.** The destination was paused as its commit went through, the source went stale, and the registry was lost.
-   The restore retired the destination's copy, and the record went from epoch 47 back to 46. *Not seen from 5cbb8aa on, where [backup.md](../docs/backup.md) covers the case and
+   The restore retired the destination's copy, and the record went from epoch 47 back to 46. *Not seen from 5cbb8aa on, where [backup.md](../docs/registry.md) covers the case and
    `copy_stale` is meant to name such a disk. It came once in 18 restores, so 36 more do not show that it is fixed.*
 6. **After a restore, a standby stayed `seeding`,** with "the copy can't take a stream now": 7 disks, in 6 of 18 restores. *Not seen in the 36 since.*
 7. **Disks deleted before the backup came back after a restore,** from a host that had been rolled back: 30 disks, none of which served. *Not seen from 5cbb8aa on.*

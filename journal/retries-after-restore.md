@@ -46,7 +46,7 @@ command whose first try did nothing, if a generation began between its tries.
 A fresh `disk attach` can be fenced by a late host in the same way. It could wait for every host, but one dead
 host among 2,000 would then stop every failover, and a registry that started empty does not know which hosts to
 wait for. Merging attachments never revives a fenced one, so the cost is a stopped guest and not a second
-writer. docs/backup.md states this limit.
+writer. docs/registry.md states this limit.
 
 ## A first try that outlasts a rollback
 

@@ -13,7 +13,7 @@ arrive too late, because from the inside a rollback looks exactly like a reboot.
 
 Nothing looks for evidence any more. A copy or a registry that has rebooted is in doubt until those who could contradict it have answered,
 one pure function settles each disk from all the answers, and only an operator ends a wait. `ownership/src/roll_call` states the four rules,
-and [docs/rollbacks.md](../docs/rollbacks.md) says which faults they cover. [The model](roll-call-model.md) fails with any rule taken out.
+and [docs/reboots.md](../docs/reboots.md) says which faults they cover. [The model](roll-call-model.md) fails with any rule taken out.
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |

@@ -30,7 +30,7 @@ process still remembers the revision that it had reached.
 The price is an operator's command when three things coincide: the owner restarts, the leader has changed since it stopped, and its
 in-sync standby is gone for good. An owner that keeps running does not wait. Controllers share machines with agents, so one dead
 machine can take the leader and a standby together, and a running guest must not freeze for that. An owner that was only cut off can
-therefore still become a second owner, and `docs/backup.md` says so.
+therefore still become a second owner, and `docs/registry.md` says so.
 
 ## A displaced owner that is not serving
 

@@ -10,7 +10,7 @@ Date: 2027-01-06. All came from reading 7da652d4. "Not reached" means that nobod
 | A former owner that loses power just after a promotion becomes a standby with any subset of its unflushed sectors. | It does, and by reading that breaks no promise. It is what a power cut at the handoff would have left, and `point_after_restart` then claims no position beyond the start of the epoch. |
 | A client that closes its sending side while the server has no room loses its unread requests. | It does ([hang-ups.md](hang-ups.md)). None of them was acknowledged, so nothing is lost. |
 | A vhost-user server is killed between a store and the logging of its page, during a migration. | It does no harm under QEMU 7.2 or 10.0, which send the used ring again by themselves. See below. |
-| A mounted ZFS dataset is rolled back by unflushed writes alone. | **Not reached.** It could not be run, because the test machine's kernel has no ZFS and no modules. `zfs-fuse` was not tried, since the agent would not recognize it as ZFS. docs/rollbacks.md lists the case. |
+| A mounted ZFS dataset is rolled back by unflushed writes alone. | **Not reached.** It could not be run, because the test machine's kernel has no ZFS and no modules. `zfs-fuse` was not tried, since the agent would not recognize it as ZFS. docs/reboots.md lists the case. |
 | A stream that looks up the extents of a hung import, or spills a catch-up, holds up the streams on its thread. A receiver's last error is lost. | Not reached. These would cost time or a message, and no data. |
 
 ## Two power cuts in one small file

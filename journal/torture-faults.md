@@ -83,7 +83,7 @@ No round loses both the registry and a host's storage. Only agents' devices fail
 Two runs (seeds 250366485 and 3574354676) reported `NoRecovery` after the registry was lost. We first suspected TLS and the latest changes to
 failover, and both guesses were wrong. In each run the owner went down while a move was mirroring. The operator aborted that move and started another
 to the same host, which deleted the first move's copy. The owner came back to an empty registry and waited for the deleted copy, as
-[docs/backup.md](../docs/backup.md) says it must, because that copy could have won and passed the disk on. It raised its alert and named `disk force-start`.
+[docs/registry.md](../docs/registry.md) says it must, because that copy could have won and passed the disk on. It raised its alert and named `disk force-start`.
 
 The rig did not give that command, because it looked only at the latest move to the awaited host, which was still running. It now also accepts a
 move to that host that was first seen aborted in the same round, if no move has completed since. Accepting any move that had ended would have been simpler, but

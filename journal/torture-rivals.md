@@ -44,7 +44,7 @@ attachment on the same host now fences the old one under the same rules as one o
 - **A command that outlives the registry can exit 1 although it took effect.** This happened twice in a run with nine replaced registries.
   The first try was committed, the hosts heard of it, and the retry met an empty registry that knew neither the request nor the host. The
   checker had wrongly assumed that every refusal is final. Verdicts are stored in the registry and are lost with it. The client could
-  call every refused retry unknown, but that would give up the definite answer after each ordinary election. So `docs/backup.md` states the
+  call every refused retry unknown, but that would give up the definite answer after each ordinary election. So `docs/registry.md` states the
   limit, and the checker treats a refusal during a restore as an unknown outcome.
 - **A repeated `disk detach` could be refused after its first try had succeeded,** because it looked for guests before it looked for the
   stored verdict. We found this by reading, while tracing the previous case.

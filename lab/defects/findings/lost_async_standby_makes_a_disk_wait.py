@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """An owner's agent restarts, and it and the controller die before its claim of an epoch is answered. The disk's async standby loses its storage. All come back, the owner
 with all its data. No move or promotion was ever ordered, yet the disk waits for `disk force-start`, because the standby "may have taken the disk over first".
-A roll call cannot tell an unanswered claim from a handoff (`may_have_handed_over`). rollbacks.md needs an operator only for a sync standby, or a destination in its handoff.
+A roll call cannot tell an unanswered claim from a handoff (`may_have_handed_over`). reboots.md needs an operator only for a sync standby, or a destination in its handoff.
 Right: the disk serves its data within 40 s. With `control` the claim is answered first. With `alive` the owner's agent is not killed with the controller,
 and with `kept` the standby keeps its storage."""
 import re

@@ -7,7 +7,7 @@ use tidewater_rig::{Container, TIMEOUT, wait_for};
 use crate::guide::{after_the_guide, await_health};
 
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
-const BACKUP: &str = include_str!("../../../../docs/backup.md");
+const BACKUP: &str = include_str!("../../../../docs/registry.md");
 
 /// The first block of commands below `heading`, with the addresses of `machines` in the place of the examples.
 fn block(page: &str, heading: &str, machines: &[Container]) -> Result<String> {

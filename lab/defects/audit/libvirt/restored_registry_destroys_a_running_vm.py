@@ -1,7 +1,7 @@
 """After `registry restore`, the libvirt service destroys and undefines a sound, running VM.
 
 web has a second disk with its label, which it does not use. ash fails, web is failed over to birch, and the registry is
-backed up while ash is away. ash returns, and web is moved back. The registry is then restored as docs/backup.md says.
+backed up while ash is away. ash returns, and web is moved back. The registry is then restored as docs/registry.md says.
 Its entry still has a leftover of web on ash. The roll call shows that ash holds the disk that web runs on, but that counts
 only if every disk with the label is attached there. So the real VM is taken for the leftover, and removed.
 

@@ -1,5 +1,5 @@
 """A disk's owner has lost its drive, and the disk has been deleted. Its former standby is the last copy, is kept, and raises `copy_kept`.
-The registry is then restored while that host is down. The operator waives the host, which the alert says keeps any such copy, and deletes the disk again, as docs/backup.md says.
+The registry is then restored while that host is down. The operator waives the host, which the alert says keeps any such copy, and deletes the disk again, as docs/registry.md says.
 When the host returns, the disk's tombstone deletes the copy, although that reports that it is kept.
 
 Right: only `disk discard-copy` deletes a kept copy. With `control`, the host is up at the restore."""

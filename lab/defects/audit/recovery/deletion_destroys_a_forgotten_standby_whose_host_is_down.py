@@ -1,7 +1,7 @@
 """A standby is added after the registry's last backup. The machine with the registry and the disk's owner is lost, and the standby's host is slow to return.
 The operator restores the registry, waives the silent hosts as the alert says, and deletes the disk to restore a backup under its name.
 
-rollbacks.md says that the standby of a lost owner is kept if its host is down. It is the last copy, and is deleted when its host returns.
+reboots.md says that the standby of a lost owner is kept if its host is down. It is the last copy, and is deleted when its host returns.
 With `control`, the backup knows of the standby."""
 from pathlib import Path
 

@@ -1,6 +1,6 @@
 """A host fails, and its disk is failed over. Before it is repaired, the new owner dies for good. The operator deletes the disk, to restore a backup under its name.
 
-rollbacks.md says that the standby of a lost owner is kept if its host is down.
+reboots.md says that the standby of a lost owner is kept if its host is down.
 The record keeps the standby that the failover had planned on the first host, which was never made. The former owner's image, from which it was to be made, stays
 discarded. That is the disk's last copy, and its host deletes it as it boots. With `control`, the first host returns for a while after the failover."""
 from pathlib import Path

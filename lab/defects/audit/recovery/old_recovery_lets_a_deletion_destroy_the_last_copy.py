@@ -1,7 +1,7 @@
 """An operator rehearses a recovery from a standby, and keeps the new disk. Later that standby is promoted, takes flushed writes, and the disk moves on.
 The new owner's host dies for good, so the copy that the move left is the last one with those writes. The operator deletes the disk to free its name.
 
-rollbacks.md says that such a copy is kept. It is destroyed, because a disk was once recovered from it, long before it had those writes.
+reboots.md says that such a copy is kept. It is destroyed, because a disk was once recovered from it, long before it had those writes.
 With `control`, there is no rehearsal."""
 from pathlib import Path
 

@@ -1,4 +1,4 @@
-"""The registry is lost: the machine ash is down, and birch has lost etcd's data. The operator follows "A lost registry" in docs/backup.md on the
+"""The registry is lost: the machine ash is down, and birch has lost etcd's data. The operator follows "A lost registry" in docs/registry.md on the
 two machines that are up, and the cluster works again. Later ash is repaired, and boots.
 
 The restored etcd has the old one's cluster id, so `etcd-guard` starts ash's member, and that joins with the lost registry's data.
@@ -19,7 +19,7 @@ for name in list(MACHINES) * 2:  # An etcd that has run for a while has had some
 time.sleep(2); tw('disk create logs --size 1M --host birch'); tw(f'registry backup {ROOT}/registry.json')
 
 note('the old etcd:', ask('ash', 'endpoint status').strip()); stop_registry('ash'); down('ash')
-token = {'INITIAL_CLUSTER_TOKEN': 'restored'} if 'CLUSTER_TOKEN' in Path('docs/backup.md').read_text() and 'old-steps' not in sys.argv else {}
+token = {'INITIAL_CLUSTER_TOKEN': 'restored'} if 'CLUSTER_TOKEN' in Path('docs/registry.md').read_text() and 'old-steps' not in sys.argv else {}
 for name in ('birch', 'cedar'): stop_registry(name); time.sleep(.3); os.rename(f'{ROOT}/etcd-{name}', f'{ROOT}/lost-{name}')
 for name in ('birch', 'cedar'): member(name, None, **token)
 assert until(lambda: ask('birch', 'endpoint status'), 30, .5)

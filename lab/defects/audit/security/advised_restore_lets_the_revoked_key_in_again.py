@@ -1,4 +1,4 @@
-"""An operator follows "A lost controller" in security.md: revokes its certificate, and then restores the registry as backup.md says.
+"""An operator follows "A lost controller" in security.md: revokes its certificate, and then restores the registry as registry.md says.
 Step 1 moves etcd's data away, and the guard's list of revoked certificates with it. So the new etcd takes that key's writes, from step 2
 until the controllers have been started and the hosts have given the revocation back. With `control`, the operator also gives each
 member the list from `tls crl`, which the documents ask only of an etcd without the guard."""
