@@ -87,7 +87,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
 | [reconciler](reconciler.md) | intents, one goal for each group, and an agenda in place of scans |
 | [precedence](precedence.md) | which order steers a disk that several want, and when a move gives way |
-| [returns](returns.md) | the new owner records what changes, so that a return need not compare hashes |
+| [returns](returns.md) | the order of a return, and the first record of changes |
+| [audits](audits.md) | a standby or an old image reads itself against its checksums, so that its owner need not be read; a return sends an exact record |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
 | [controller-crates](controller-crates.md) | the planner, the cluster, the policy and the controller as crates, and the layers within |
 | [controller-cost](controller-cost.md) | alerts, grants, roll calls and placement follow what changes; what an order of 6,000 moves costs |

@@ -1,6 +1,6 @@
 # Returning an evacuation with only its changes
 
-Date: 2027-01-05. Status: partly replaced. Every return [now compares hashes](bugs/mirror-11-return-trusts-changed-image.md), and retired copies have no change records.
+Date: 2027-01-05. Status: partly replaced. These change records [trusted an image that had changed](bugs/mirror-11-return-trusts-changed-image.md) and were removed. [Audits](audits.md) have brought them back in another form.
 
 ## The problem
 
