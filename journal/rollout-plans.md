@@ -123,6 +123,18 @@ for the seeds 1 to 3 of `giants`, `standbys`, `uplink` and `spare`, each searche
 
 Later searches make up for some of that, so a real rollout gains less. The benchmark's rollouts are too short to gain.
 
+These are all the real runs of 2fc2a406, optimized, on a shared machine. Each finished, and every promise held.
+
+| fleet | the machine's load | time over the best | bytes over the best |
+| --- | --- | --- | --- |
+| `fleet-mixed`, whose target is 1.1 | 42, 95, 198 | **1.13, 1.22, 1.34** | 1.01, 0.94, 0.97 |
+| `spare`, seed 2 | 40 | 1.24 | 1.01 |
+| `giants`, seed 1 | 17, 33 | **1.75, 1.58** | 1.09, **1.12** |
+| `full`, seed 1 | 203 | **2.23** | 1.06 |
+
+The load does not explain `giants`, whose second dry run said 1.35. In that run hosts waited up to 6 s for room on others, some streams ended for lack of space, and a move of 1 MiB took 5.9 s.
+That move was never admitted at the host that the scheduler had chosen, and was redirected after the usual 5 s. The two may count room differently, but that was not traced.
+
 ## What is left
 
 - With huge VMs, returns that send nothing to the last hosts take 2 to 3.5 s, where the model has 0.3. They are admitted at once. Lost packets and a lack of room for logs are the suspects.
