@@ -48,7 +48,8 @@ It starts after 32 commits within 3 s, and ends after 3 s without one, or after 
 
 - **Written ranges.** On ext4 an overwrite no longer asks for the file's extents (`storage/local/written_ranges.rs`). On XFS and Btrfs another program may share a block at any time, so there it still does.
 - **The map of holes** notes an overwrite only where it has marks. Each had cost an insertion, and a read of the map at the next sync.
-- **One cache of checksums** serves all disks of a host. It takes a sixty-fourth of the memory and at most 1 GiB, where each disk had 16 MiB. Its gain on a large disk has not been timed.
+- **One cache of checksums** serves all disks of a host. It takes a sixty-fourth of the memory and at most 1 GiB, where each disk had 16 MiB. On a disk of 768 GiB with one block in every 2 MiB, random reads at depth 32 went from 0.78 (0.67) of those within 8 GiB to 0.95 (0.92).
+  The agent then took 927 MiB instead of 60. That is the median and the worst of three pairs, over NBD on a tmpfs of a busy machine, and most of those reads met holes.
 
 ## The figures
 
