@@ -105,7 +105,9 @@ found = []
 
 def is_decided() -> bool:
     found.append(buffers.read_afresh(0))
-    return found[-1] is not None or (not {"control", "standby"} & set(sys.argv) and bool({"disk_waiting", "copy_error"} & set(drive.alerts())))
+    # If a report has come just after the write of 3, then its sample has the copy quarantined.
+    refusals = {"disk_waiting", "copy_error", "copy_quarantined"}
+    return found[-1] is not None or (not {"control", "standby"} & set(sys.argv) and bool(refusals & set(drive.alerts())))
 
 
 assert rig.until(is_decided, 60, 0.2)
