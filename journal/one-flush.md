@@ -14,7 +14,7 @@ Each sector of the ring now ends with a stamp that has its frame's number and a 
 
 | option | why it lost |
 | --- | --- |
-| A receipt after each record | It is a second flush in series. It stays in the code as `Form::Framed` until `upgrade finish`, and is timed below. |
+| A receipt after each record | It is a second flush in series. It stays in the code as `Form::Framed` until `upgrade finish`, and 7fea7fea's column below has its rates. |
 | A receipt beside the record | A power cut may keep the receipt and tear the record, and the log would then not open. |
 | A receipt only in the next record | An erased last record would be silent. |
 | The CRC of each sector's old contents in the head | Old contents may be zeroes, and an erased sector then passes for an old one. |
@@ -61,6 +61,29 @@ These are flushes for 1,000 commits in the simulation, with all background work 
 | a move's destination | 1,016 | 4 |
 | an async standby | 1,016 | 9 |
 | a sync standby | 1,016 | 1,013 |
+
+These are requests a second in three alternating runs of `serving --tls --guests vhost --size-gib 1 --seconds 2` on a quiet machine. The two middle rows ran for 4 s. 7fea7fea has a receipt for each commit.
+
+| | QEMU, beside 628be9e5 | 7fea7fea | 628be9e5 |
+| --- | --- | --- | --- |
+| commits, 1 ms, no replica | 711, 738, 707 | 535, 525, 532 | 594, 606, 598 |
+| async standby | | 201, 206, 204 | 627, 622, 610 |
+| sync standby | | 176, 171, 172 | 464, 500, 502 |
+| commits, fast drive, no replica | 4698, 5054, 5507 | 3351, 4736, 4056 | 4627, 5132, 4671 |
+| async standby | | 2306, 2341, 2398 | 4817, 4614, 4439 |
+| sync standby | | 1958, 1871, 2150 | 2018, 2129, 2266 |
+| into holes | | 772, 779, 829 | 3249, 3364, 3096 |
+| during a first pass | | 1573, 1514, 1582 | 2460, 3050, 2847 |
+| depth 32, in thousands, no replica | 98, 81, 80 | 57, 63, 62 | 71, 77, 79 |
+| async standby | | 60, 67, 65 | 98, 93, 96 |
+| sync standby | | 45, 49, 51 | 47, 50, 53 |
+| 1 MiB, no replica | 6830, 6721, 7831 | 3757, 4837, 3701 | 4518, 5027, 4284 |
+| async standby | | 1170, 1406, 1480 | 1606, 1370, 1433 |
+| sync standby | | 1005, 1089, 1120 | 1030, 1110, 1057 |
+
+The changes were not timed one by one, because the only machine for that varied twofold between runs. Stamps and listings together, and nothing else, took the owner's flushes from 2.2 to 1.01 on the fast drive.
+
+**The guess that a sync standby would gain on a fast drive was wrong.** Its flushes fell from 2.18 to 1.01, and its commits rose by under a tenth. The owner's receipt probably ran beside the standby's round trips, but that has not been profiled.
 
 ## What was not built
 
