@@ -57,7 +57,7 @@ unmerged change below, which only the rows without a record use. Reads and sends
 - The thin return before, and the thin protected host after, did not end within the 45 s that each run had with its setup.
 - Guests kept at least 0.98 of their rates in returns, and 0.92 on the protected host. The longest handoff took 10 to 56 ms, and 20 and 51 ms before.
 - A preparation copies protected disks, as it did before, so its row owes nothing to audits.
-- No disk of 2 TiB was run. The shares above did not depend on the size between 3.6 and 6 GiB.
+- No disk of 2 TiB was run. The shares that a dense return reads were the same at 4.8 and at 6 GiB.
 
 ## Wrong guesses
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use tidewater_api::units::{parse_duration, parse_rate, parse_size};
+use tidewater_api::units::{parse_rate, parse_size, parse_time};
 use tidewater_ownership::HostName;
 
 /// The settings of one agent.
@@ -70,8 +70,8 @@ pub struct Config {
     #[arg(long, value_name = "PERCENT", default_value = "100", value_parser = parse_slowdown, env = "TIDEWATER_GUEST_SLOWDOWN")]
     pub guest_slowdown: u8,
     /// How long to record the changes of a disk that an evacuation has brought here, so that its return need not read
-    /// the disk here. That slows its guest as a standby does. A disk with a standby or a backup keeps its record for longer
-    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_duration)]
+    /// the disk here. That slows its guest as a standby does. A disk with a standby or a backup keeps its record for longer. With 0, none is kept
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_time, env = "TIDEWATER_RECORD_CHANGES_FOR")]
     pub record_changes_for: std::time::Duration,
     /// What may compress the blocks that it copies to other hosts, while a link is the limit
     #[arg(long, value_enum, default_value = "auto")]

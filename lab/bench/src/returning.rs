@@ -5,7 +5,7 @@
 use std::{ops::Range, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
-use tidewater_rig::{Builder, Cli, Cluster, Evacuation, MoveState, StandbyState};
+use tidewater_rig::{Builder, Cli, Cluster, Evacuation, MoveState, Role, StandbyState};
 
 use crate::{
     direct,
@@ -38,6 +38,9 @@ pub(crate) struct Options {
     /// Prepare that evacuation first
     #[arg(long, requires = "leaving")]
     prepared: bool,
+    /// Have the owners keep no record of changes, so that the return compares in full
+    #[arg(long, conflicts_with = "leaving")]
+    no_record: bool,
 }
 
 /// One run.
@@ -77,7 +80,10 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
     );
     for product in setup.products()? {
         let drives = [own_drives.emptied(own)?, others_drives.emptied(others)?];
-        let builder = hosts(&product, &workload, drives)?;
+        let mut builder = hosts(&product, &workload, drives)?;
+        if options.no_record {
+            builder = builder.env(Role::Agent, "TIDEWATER_RECORD_CHANGES_FOR", "0s");
+        }
         let figures = with_cluster(builder, |cluster| {
             let disks = import(cluster, &workload, &plan, drives[0])?;
             let trial = Trial {
