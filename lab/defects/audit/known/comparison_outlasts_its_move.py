@@ -1,6 +1,6 @@
 """A move to the disk's standby waits for a comparison of the two.
 
-    abort         The move is aborted over a slow link. The owner must stop comparing.
+    abort         The standby fails its audit, and the move is aborted over a slow link. The owner must stop comparing.
     replacement   The standby's replacement is on a host that is down. The move must complete all the same."""
 import sys
 import time
@@ -12,6 +12,7 @@ enter = network(['ash', 'birch', 'cedar'])
 agents = {name: agent(name, size='400M', ip=f'10.9.0.{number}', prefix=enter[name]) for number, name in enumerate(enter, 1)}
 start(); create('db', 'ash', 128); protect('db', 'birch')
 if 'abort' in sys.argv:
+    with open(image('db', 'standby'), 'r+b', 0) as file: os.pwrite(file.fileno(), os.urandom(512), 127 * MIB); os.fsync(file)
     def sent(): return int(sh('nft list chain bridge f f').stdout.split('bytes')[1].split()[0])
     sh('nft "add table bridge f; add chain bridge f f { type filter hook forward priority 0; }; add rule bridge f f iifname ash oifname birch counter"')
     sh('tc qdisc add dev birch root tbf rate 400kbit burst 16k latency 2s')
