@@ -23,3 +23,10 @@ A spill is freed on the way whenever the room is short, whatever takes it (`Repl
 
 A few more syncs on a host that is short of space. The undo file keeps its room for as long as the common point stands still. If the next catch-up does not fit beside it, the standby now waits
 with `standby_error` until room is made, where it used to advance without a common point. The point is still given up if the undo files themselves find no room.
+
+## Seen once more
+
+On 2027-01-10 the story failed in one of eleven runs, after pins had moved into [layers](../history.md), and in none of seven with the build before. The agents' logs of that run were lost, so its cause is not known.
+One way is open in both builds, by reading. A catch-up that has grown too large to leave the log may still be sealed, because that asks only for the room of the image's holes. A log is freed only as a whole,
+so the old blocks then find no room, and the pin is given up. In five of the seventeen other runs a catch-up did fill the log, and started over before it was sealed.
+The seal should also ask for the room of the blocks that a pin has yet to save. That is not built.
