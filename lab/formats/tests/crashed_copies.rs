@@ -234,6 +234,44 @@ fn the_checksums_of_every_format_tell_sound_blocks_from_damaged_ones() {
     }
 }
 
+/// Returns a copy after a power cut. Only its stamped log says that its first block has changed, and its second has not.
+fn make_listed_copy() -> io::Result<Files> {
+    let disk = Disk::new(Limits {
+        log_step_bytes: 4 << 10,
+        log_bytes_min: 32 << 10,
+        commit_bytes: 0,
+        ..Limits::default()
+    });
+    let identity = new_identity(CopyId(1));
+    let volume = Arc::new(Volume::create(Arc::new(disk.clone()), &identity, 2 * 4096)?);
+    let sums = volume.image().checksums().expect("they are kept");
+    volume.allow_newest_format();
+    sums.start();
+    sums.keep_up()?;
+    volume.track(|_| Ok(()))?;
+    let data = vec![1; 4096].into();
+    volume.write_blocking(&WriteOp::Data { offset: 0, data })?;
+    volume.flush()?;
+    disk.crash(Fault::PowerCut);
+    disk.restart();
+    Ok(files_of(&disk))
+}
+
+#[test]
+fn the_blocks_that_a_stored_log_lists_are_open_and_no_others() {
+    let path = golden_path("files", 7, "listed-copy.lz4");
+    bless(&path, || {
+        let files = with_checksums(make_listed_copy).unwrap();
+        lz4_flex::block::compress_prepend_size(&postcard::to_stdvec(&files).unwrap())
+    });
+    let golden = lz4_flex::block::decompress_size_prepended(&fs::read(path).unwrap());
+    let mut files: Files = postcard::from_bytes(&golden.unwrap()).unwrap();
+    files.get_mut(Path::new("image")).unwrap()[4096] ^= 1;
+    let volume = with_checksums(|| open(&files)).unwrap();
+    assert_eq!(volume.image().read(0..4096).unwrap(), [1; 4096]);
+    assert!(volume.image().read(4096..8192).is_err(), "{ADVICE}");
+}
+
 /// Offers an owner other data for each of its interrupted writes, and returns whether it took each. What it refuses
 /// stays as it was.
 fn offer_other_data(files: &Files) -> Vec<bool> {
