@@ -27,11 +27,12 @@ def refuse_new_data():
     drive['bad_start'] = first; drive['bad_end'] = (first + 64 * MIB) * is_faulty
 if 'run' in sys.argv:
     # A restart gives the pin its layer, whose list the drive would otherwise refuse before any old block.
-    kill('cedar'); agent('cedar'); assert until(lambda: glob.glob(f'{directory}/layer.?'), 30); current('root')
+    kill('cedar'); agent('cedar'); assert until(lambda: glob.glob(f'{directory}/layer.?'), 30)
 assert write(0)
 if 'run' in sys.argv:
     assert until(lambda: os.path.getsize(f'{directory}/layer.0'), 30); time.sleep(2)
-    place = drive.place(f'{directory}/layer.0', 4096) + 4096
+    # The next old blocks get their places now, so that the story knows them.
+    sp.run(['fallocate', '--keep-size', '-o', '8K', '-l', '128K', f'{directory}/layer.0'], check=True); place = drive.place(f'{directory}/layer.0', 8192)
     drive['bad_start'], drive['bad_end'] = place, place + 128 * 1024; assert write(1000)
 elif is_owner:
     agents['cedar']['p'].send_signal(signal.SIGSTOP); refuse_new_data(); agents['cedar']['p'].send_signal(signal.SIGCONT)
