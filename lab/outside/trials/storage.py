@@ -123,7 +123,9 @@ def backups_fail(disk):
             if export['changed_bytes'] is None: judge(103, len(marks) == SECTORS, f'{name} knows no changes, and does not mark everything')
         if fate == 'crashed': restart('ash'); restart('birch')
         if fate == 'outgrown': time.sleep(1)
-        is_lost = not eventually(lambda: read_whole(Nbd(export['uri'], 2)), 0.1)
+        # A backup outlasts a crash, but cannot be read until its agent has opened the copy again.
+        again = eventually(lambda: read_whole(Nbd(export['uri'], 2)), 10 if fate == 'crashed' else 0.1); is_lost = not again
+        if image and again: judge(70, again == image, f'a backup that was {fate} reads other data')
         ended = command(f'backup end {disk} --name {name}' + ' --abandon' * (fate == 'abandoned'))
         if is_lost and fate != 'abandoned':
             for answer in ended, command(f'backup end {disk} --name {name}'): judge(72, answer.code != 0, f'`backup end` exited 0 for a backup that was {fate}')
