@@ -493,3 +493,24 @@ Before each change to storage or to a stream was merged, somebody who had not wr
 The same run of the torture rig reported `MoveFaked` by its own error. It deletes the disks that a restore has brought back, and did not record that order, which rightly ends a move.
 
 The 25 stories of fixed defects that need the cloud, and the 122 that need VMs, all pass. Most ran on 6d85be04.
+
+## 628be9e5, on 2027-01-10 at 09:53
+
+The parts were trial-fleet, storm, libvirt, stories, strict, drills, trial-archives, trial-clocks, trial-copies, trial-damage, trial-guests, trial-history, trial-operations, trial-returns, trial-security, trial-storage, trial-upgrades, with the seed 1 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P26 (in drill-fences), P71 (in trial-storage), P72 (in trial-storage), P102 (in trial-storage).
+- **Not checked:** P157, P174, P175, P176, P177, P178, P179, P180, P182, P183, P184, P185, P186, P187, P188, P189, P190, P195, P196, P197, P198, P199, P200, P201, P202, P203, P204, P205, P206, P207, P220.
+- **Held,** with the number of tests: P1 (161403), P2 (93277), P3 (160075), P4 (53260), P5 (93313), P6 (93277), P7 (3), P8 (2), P9 (1), P10 (653), P11 (11404), P12 (40066), P13 (709), P14 (8335), P15 (57), P16 (53218), P17 (53234), P18 (22), P19 (152), P20 (69), P21 (2), P22 (367), P23 (12), P24 (1), P25 (14), P27 (187973), P28 (10), P29 (13), P30 (9), P31 (6), P32 (4), P33 (6035), P34 (3), P35 (2), P36 (442), P37 (70), P38 (5048), P39 (417), P40 (96), P41 (1), P42 (62), P43 (4), P44 (187971), P45 (13), P46 (3), P47 (7), P48 (2), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1030), P54 (14), P55 (1), P56 (91), P57 (3), P58 (61), P59 (14), P60 (4), P61 (376), P62 (317), P63 (35), P64 (17), P65 (18), P66 (3), P67 (5445), P68 (69), P69 (2), P70 (112), P73 (2), P74 (1), P75 (13), P76 (3), P77 (1), P78 (203), P79 (12), P80 (1), P81 (6), P82 (72), P83 (3430), P84 (403), P85 (316), P86 (969), P87 (12), P88 (2), P89 (20), P90 (11), P91 (18), P92 (15), P93 (798), P94 (4), P95 (4), P96 (4), P97 (7), P98 (47), P99 (5), P100 (1), P101 (2), P103 (2), P104 (56), P105 (1), P106 (1), P107 (1), P108 (1), P109 (6), P110 (1), P111 (1), P112 (1), P113 (1), P114 (2), P115 (2), P116 (1), P117 (1), P118 (2), P119 (6), P120 (1), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (2009), P138 (5), P139 (3), P140 (1064), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (2), P153 (364), P154 (710), P155 (700), P156 (5), P158 (82), P159 (1), P160 (25), P161 (4), P162 (2), P163 (1), P164 (1), P165 (1), P166 (1), P167 (1), P168 (1), P169 (2088), P170 (2), P171 (1), P172 (3), P173 (1), P181 (2), P191 (3), P192 (1), P193 (2), P194 (2), P208 (6), P209 (1), P210 (3), P211 (2), P212 (831), P213 (1), P214 (1), P215 (4), P216 (2), P217 (6), P218 (2), P219 (2), P221 (1), P222 (2), P223 (72), P224 (1), P225 (1), P240 (6), P241 (2), P242 (16), P243 (3), P260 (24), P261 (18), P262 (4), P263 (2), P264 (8).
+
+This run was made by somebody who had not written the code, on debug builds at a load of 100 to 360 on 32 cores. **No flushed write was lost, no read was wrong, and no disk had two writers.**
+The trial `limping` ran beside it in two halves. It adds P157, P174 to P178, P180, P182, P184 to P186, P189 and P190 to those that held. That leaves P195 to P207 and P220 unchecked. No failed run was repeated to make it pass.
+
+| report | what it was |
+| --- | --- |
+| P26: two writes on the plain export of an attached disk got EIO during a handoff, and not a refusal. | **Open.** By reading, it is the proxy's rule for a write that is refused after an earlier try had no answer, which 7fea7fea has too. P26 and the drill allow no such error. It was not reproduced. |
+| P71, P72, P102: `backup end` exited 0 after a crash. | The trial's error. It read the export once just after the restart, and took it for lost, but a backup now outlasts a crash. It now waits 10 s, and also compares what it reads. All three then held. |
+| P179, P183: two guests stalled for 1.8 s when a host failed. | **Open.** A guest that no fault concerned stalled for 0.11 s. Three hangs of a standby's drive gave 1.7 to 2.2 s, but were not judged, as that guest had stalled too. This needs a quiet machine. |
+| P87: `drive_slow` still fired 90 s after the repair. P187, P188: the wrong cause of slowness was shown. | Broken at the peak of the load, which is the likely cause. That was not shown. |
+| P78: under the torture rig with the seed 26, two disks did not recover in 30 s. | Also at the peak. One's move said that the processor limited it, and it completed soon afterwards. |
+
+The torture rig's mixes `rollbacks` and `failovers` passed, and so did `caches` with an upgrade from 7fea7fea.
