@@ -509,8 +509,8 @@ The trial `limping` ran beside it in two halves. It adds P157, P174 to P178, P18
 | --- | --- |
 | P26: two writes on the plain export of an attached disk got EIO during a handoff, and not a refusal. | **Open.** By reading, it is the proxy's rule for a write that is refused after an earlier try had no answer, which 7fea7fea has too. P26 and the drill allow no such error. It was not reproduced. |
 | P71, P72, P102: `backup end` exited 0 after a crash. | The trial's error. It read the export once just after the restart, and took it for lost, but a backup now outlasts a crash. It now waits 10 s, and also compares what it reads. All three then held. |
-| P179, P183: two guests stalled for 1.8 s when a host failed. | **Open.** A guest that no fault concerned stalled for 0.11 s. Three hangs of a standby's drive gave 1.7 to 2.2 s, but were not judged, as that guest had stalled too. This needs a quiet machine. |
+| P179, P183: two guests stalled for 1.8 s when a host failed. | **Open.** A guest that no fault concerned stalled for 0.11 s. Three hangs of a standby's drive gave 1.7 to 2.2 s, but were not judged, as that guest had stalled too. At a load of 40 those hangs gave 0.82 to 0.87 s, as on 7fea7fea. The failure of a host was not repeated. |
 | P87: `drive_slow` still fired 90 s after the repair. P187, P188: the wrong cause of slowness was shown. | Broken at the peak of the load, which is the likely cause. That was not shown. |
 | P78: under the torture rig with the seed 26, two disks did not recover in 30 s. | Also at the peak. One's move said that the processor limited it, and it completed soon afterwards. |
 
-The torture rig's mixes `rollbacks` and `failovers` passed, and so did `caches` with an upgrade from 7fea7fea.
+The torture rig's usual mix passed with the seed 31, as did `rollbacks` and `failovers`, and `caches` with an upgrade from 7fea7fea.
