@@ -49,12 +49,20 @@ impl DiskRecord {
     pub fn force_start(&self, chosen: &Answer, call: &RollCall) -> Self {
         let mut next = self.clone();
         self.start(&mut next, chosen, true, call);
-        if chosen.location != self.owner {
-            // These were the replicas of another owner, so `chosen` does not know what they lack.
-            let replicas: Vec<_> = next.replica_locations().cloned().collect();
-            for replica in replicas {
-                next.keep_copy(&replica, self.epoch, KeepReason::AheadOfOwner, call);
-            }
+        // `chosen` does not know what the replicas of another owner lack. And if its image may be an older one, a replica
+        // at its own position may have more.
+        let may_have_more = |replica: &&CopyLocation| {
+            let is_level = (call.answer(replica)).is_some_and(|it| it.position == chosen.position);
+            chosen.location != self.owner
+                || (is_level && self.doubts(chosen) && chosen.distrusts_its_image())
+        };
+        let replicas: Vec<_> = next
+            .replica_locations()
+            .filter(may_have_more)
+            .cloned()
+            .collect();
+        for replica in replicas {
+            next.keep_copy(&replica, self.epoch, KeepReason::AheadOfOwner, call);
         }
         next.keep_unreadable_copies(chosen, call);
         let has_every_write = chosen.location == self.owner
