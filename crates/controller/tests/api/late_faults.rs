@@ -13,6 +13,8 @@ use crate::upgrades::set_cluster_version;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
     Death,
+    /// The rollout allows one failure, which must not be that of a canary.
+    AllowedDeath,
     Reboot,
     LostDrive,
     FailedCheck,
@@ -78,6 +80,7 @@ async fn halts_in_its_wave(fault: Fault, saying: &str, changes_leader: bool) {
         options: RolloutOptions {
             max_out: 4,
             canary: usize::from(changes_leader),
+            max_failures: usize::from(fault == Fault::AllowedDeath),
             ..RolloutOptions::default()
         },
         safeguards: Safeguards {
@@ -98,7 +101,7 @@ async fn halts_in_its_wave(fault: Fault, saying: &str, changes_leader: bool) {
         cluster.kill_controllers().await;
     }
     match fault {
-        Fault::Death => cluster.agent(host).stop().await,
+        Fault::Death | Fault::AllowedDeath => cluster.agent(host).stop().await,
         Fault::Reboot => restart(&mut cluster, host, 2, 1).await,
         Fault::LostDrive => restart(&mut cluster, host, 1, 2).await,
         Fault::FailedCheck => {}
@@ -131,6 +134,16 @@ async fn halts_in_its_wave(fault: Fault, saying: &str, changes_leader: bool) {
         victim.name
     );
     assert!(cluster.host(host).await.cordoned);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_canary_that_dies_as_its_soak_ends_has_not_soaked() {
+    patiently(halts_in_its_wave(
+        Fault::AllowedDeath,
+        "stopped reporting",
+        true,
+    ))
+    .await;
 }
 
 macro_rules! late_faults {

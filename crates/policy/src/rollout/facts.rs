@@ -28,20 +28,28 @@ pub fn draft<'a>(cluster: &Cluster<'a>, rollout: Stored<'a>) -> Draft<'a> {
             })
         };
         let boot = || storable_boot(cluster, host).filter(|_| !is_emptied);
-        let symptom = illness(cluster, host, entry, turn)
-            .or_else(|| is_unheard().then_some(Symptom::Unheard))
-            .or_else(|| (turn.boot.is_some() && is_emptied).then_some(Symptom::Boot(None)))
-            .or_else(|| Some(Symptom::Boot(Some(turn.boot.is_none().then(boot)??))))?;
-        Some(Sign {
+        // A host that has died just before the end of its soak is both ill and unheard, and has not soaked.
+        let troubles = [
+            illness(cluster, host, entry, turn),
+            is_unheard().then_some(Symptom::Unheard),
+        ];
+        let new_boot = || match (turn.boot, is_emptied) {
+            (Some(_), true) => Some(Symptom::Boot(None)),
+            (Some(_), false) => None,
+            (None, _) => Some(Symptom::Boot(Some(boot()?))),
+        };
+        let new_boot = (troubles == [None, None]).then(new_boot).flatten();
+        let symptoms = troubles.into_iter().chain([new_boot]).flatten();
+        Some(symptoms.map(move |symptom| Sign {
             host: host.clone(),
             symptom,
             is_emptied,
-        })
+        }))
     });
     Draft::new(rollout, now).knowing(Knowledge {
         default_soak: cluster.soak,
         racks: Some(cluster.catalog),
-        signs: signs.collect(),
+        signs: signs.flatten().collect(),
     })
 }
 

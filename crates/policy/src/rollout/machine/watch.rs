@@ -54,7 +54,7 @@ pub(crate) enum Symptom {
     Fault(&'static str),
     /// It does not report, but this leader has not heard the others for long enough to call it down.
     Silence,
-    /// It was well in its last report, which is from before the end of its soak.
+    /// Its last report is from before the end of its soak.
     Unheard,
     /// It is well, and its turn should have this [`boot`](tidewater_cluster::store::rollouts::Turn::boot).
     Boot(Option<u64>),
@@ -62,8 +62,8 @@ pub(crate) enum Symptom {
 
 impl Knowledge<'_> {
     pub(super) fn is_unheard(&self, host: &HostName) -> bool {
-        let found = self.signs.binary_search_by(|it| it.host.cmp(host));
-        found.is_ok_and(|index| self.signs[index].symptom == Symptom::Unheard)
+        let from = &self.signs[self.signs.partition_point(|it| it.host < *host)..];
+        (from.iter().take_while(|it| it.host == *host)).any(|it| it.symptom == Symptom::Unheard)
     }
 }
 
