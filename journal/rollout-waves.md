@@ -34,3 +34,11 @@ An operator's own moves, and new standbys, may still choose a host that soaks.
 ## Tests
 
 `late_faults` in the controller's tests ends the soak 0.1 s after each of four faults, with and without a new leader. The scheduler's made-up fleets check the waves and the limit for racks in every round.
+
+## What a second reader found
+
+- **A canary that died in the last seconds of its soak counted as soaked,** because its silence hid that it was unheard. That is fixed, and `a_canary_that_dies_as_its_soak_ends_has_not_soaked` tests it.
+- **A clock that jumps ahead ends a soak.** That is open, with the story `rollouts/clock_ends_a_soak.py`.
+
+These were only read, and have no test yet. A host that already has a place keeps it if `--soak` is raised. A fault that heals while the rollout is halted is forgotten. `rollout done` on a failed host passes over `--check`.
+Before `upgrade finish`, another leader uses its own default soak.

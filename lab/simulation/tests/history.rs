@@ -388,7 +388,16 @@ fn a_newest_layer_that_has_lost_its_end_fails_its_backup() {
         let layer = owner.disk.open(Path::new("layer.0")).unwrap().unwrap();
         let mut older = vec![0; layer.length().unwrap().try_into().unwrap()];
         layer.read_at(&mut older, 0).unwrap();
-        owner.overwrite(1);
+        // The write that comes with the backup may have saved the first few blocks already.
+        let mut newer = older.clone();
+        for block in 1.. {
+            owner.overwrite(block);
+            newer.resize(layer.length().unwrap().try_into().unwrap(), 0);
+            layer.read_at(&mut newer, 0).unwrap();
+            if newer != older {
+                break;
+            }
+        }
         if crash == Fault::PowerCut {
             owner.volume.keep_up_history().unwrap();
         }
