@@ -24,9 +24,16 @@ A spill is freed on the way whenever the room is short, whatever takes it (`Repl
 A few more syncs on a host that is short of space. The undo file keeps its room for as long as the common point stands still. If the next catch-up does not fit beside it, the standby now waits
 with `standby_error` until room is made, where it used to advance without a common point. The point is still given up if the undo files themselves find no room.
 
-## Seen once more
+## Four more ways
 
-On 2027-01-10 the story failed in one of eleven runs, after pins had moved into [layers](../history.md), and in none of seven with the build before. The agents' logs of that run were lost, so its cause is not known.
-One way is open in both builds, by reading. A catch-up that has grown too large to leave the log may still be sealed, because that asks only for the room of the image's holes. A log is freed only as a whole,
-so the old blocks then find no room, and the pin is given up. In five of the seventeen other runs a catch-up did fill the log, and started over before it was sealed.
-The seal should also ask for the room of the blocks that a pin has yet to save. That is not built.
+On 2027-01-10 the story failed in one of eleven runs, and the agents' logs were lost. So it is not known which way that run took. Every check of room on a standby counted the image's holes, and none counted what a pin must save:
+
+| way | now |
+| --- | --- |
+| A catch-up that could no longer leave the log was sealed. A log is freed only as a whole, so the old blocks found no room. | It starts over, and goes to the spill. |
+| Later writes took the room while a sealed catch-up was being folded. | They wait. |
+| A spill was sealed with no room for its first step. | It waits. |
+| A trim takes no room in the log, but all its data was saved before any was freed. | It is applied 1 MiB of data at a time. |
+
+All checks now go through `Replica::expect_room_to_fold`. Each way has a test in `standby_space.rs`, and all four lost the point without the fix.
+A pinned standby needs 5 MiB more than before, and room for its unfolded log once more. The room is not promised against other writers on the drive, and a trim of a thick image frees none.

@@ -243,25 +243,108 @@ fn catch_ups_that_do_not_fit_together_take_turns() {
     assert!(standbys.iter().all(|(volume, _)| is_filled_with(volume, 2)));
 }
 
+/// A standby that is full of ones, and has pinned those as its VM's common point.
+struct Pinned {
+    directory: Arc<Small>,
+    volume: Arc<Volume>,
+    group: StandbyGroup,
+}
+
+impl Pinned {
+    fn new(room_mib: u64) -> Self {
+        let directory = Small::new(room_mib);
+        let volume = Arc::new(filled_standby(Arc::clone(&directory) as _));
+        let cut = Cut {
+            id: CutId(1),
+            disks: vec![volume.identity().disk],
+            taken_at: 0,
+        };
+        volume.replica().mark_cut(cut.clone()).unwrap();
+        volume.replica().seal_point(point(2), true).unwrap();
+        let group = StandbyGroup::from_iter([Arc::clone(&volume)]);
+        assert_eq!(group.advance().unwrap(), Some(cut));
+        Self {
+            directory,
+            volume,
+            group,
+        }
+    }
+
+    /// Has another program take all the room but `bytes`.
+    fn leave_room(&self, bytes: u64) {
+        let spare_bytes = self.directory.free_bytes().unwrap() - HEADROOM_BYTES;
+        (self.directory.room_bytes).fetch_sub(spare_bytes - bytes, SeqCst);
+    }
+
+    #[track_caller]
+    fn assert_kept(&self) {
+        self.volume.replica().reset_to_last_point().unwrap();
+        let common = self.group.open(|_| true, 0).unwrap().expect("it is kept");
+        let reader = &common.readers[&self.volume.identity().disk];
+        assert!(reader.read(0..SIZE_MIB * MIB).unwrap() == vec![1; 12 << 20]);
+    }
+}
+
 #[test]
 fn a_catch_up_makes_room_for_its_vms_common_point_while_it_is_applied() {
-    let volume = Arc::new(filled_standby(Small::new(2 * SIZE_MIB + 4)));
-    let cut = Cut {
-        id: CutId(1),
-        disks: vec![volume.identity().disk],
-        taken_at: 0,
-    };
-    volume.replica().mark_cut(cut.clone()).unwrap();
-    volume.replica().seal_point(point(2), true).unwrap();
-    let group = StandbyGroup::from_iter([Arc::clone(&volume)]);
-    assert_eq!(group.advance().unwrap(), Some(cut));
+    let pinned = Pinned::new(2 * SIZE_MIB + 4);
+    send(&pinned.volume, 2).unwrap();
+    pinned.volume.replica().seal_point(point(3), true).unwrap();
+    assert!(is_filled_with(&pinned.volume, 2));
+    pinned.assert_kept();
+}
 
-    send(&volume, 2).unwrap();
-    volume.replica().seal_point(point(3), true).unwrap();
-    assert!(is_filled_with(&volume, 2));
-    let common = group.open(|_| true, 0).unwrap().expect("it is kept");
-    let reader = &common.readers[&volume.identity().disk];
-    assert!(reader.read(0..SIZE_MIB * MIB).unwrap() == vec![1; 12 << 20]);
+#[test]
+fn a_catch_up_in_the_log_starts_over_rather_than_leave_no_room_for_the_common_point() {
+    let pinned = Pinned::new(1000);
+    let (volume, replica) = (&pinned.volume, pinned.volume.replica());
+    send(volume, 2).unwrap();
+    pinned.leave_room(4 * MIB);
+    let sealed = replica.seal_point(point(3), true);
+    pinned.assert_kept();
+
+    assert_eq!(sealed.unwrap_err().kind(), io::ErrorKind::StorageFull);
+    replica.begin_stream().unwrap();
+    send(volume, 2).unwrap();
+    replica.seal_point(point(3), true).unwrap();
+    assert!(is_filled_with(volume, 2));
+    pinned.assert_kept();
+}
+
+#[test]
+fn later_writes_leave_the_room_that_the_common_point_needs_for_a_sealed_catch_up() {
+    let pinned = Pinned::new(1000);
+    send(&pinned.volume, 2).unwrap();
+    pinned.leave_room((SIZE_MIB + 4) * MIB);
+    let replica = pinned.volume.replica();
+    replica.seal_point(point(3), true).unwrap();
+    let send_point = |mebibyte: u64| {
+        let (offset, data) = (mebibyte * MIB, vec![3; 1 << 20].into());
+        replica.apply(WriteOp::Data { offset, data })?;
+        replica.seal_point(point(4 + mebibyte), true)
+    };
+    (0..SIZE_MIB).try_for_each(send_point).ok();
+    pinned.assert_kept();
+}
+
+#[test]
+fn a_spill_waits_for_the_room_that_the_common_point_needs_for_its_first_step() {
+    let pinned = Pinned::new(2 * SIZE_MIB + 4);
+    send(&pinned.volume, 2).unwrap();
+    pinned.leave_room(MIB / 2);
+    let sealed = pinned.volume.replica().seal_point(point(3), true);
+    pinned.assert_kept();
+    assert_eq!(sealed.unwrap_err().kind(), io::ErrorKind::StorageFull);
+}
+
+#[test]
+fn a_large_trim_frees_the_room_that_the_common_point_needs_for_it() {
+    let pinned = Pinned::new(SIZE_MIB + 4);
+    let replica = pinned.volume.replica();
+    replica.apply(WriteOp::zero(0..SIZE_MIB * MIB)).unwrap();
+    replica.seal_point(point(3), true).unwrap();
+    assert!(is_filled_with(&pinned.volume, 0));
+    pinned.assert_kept();
 }
 
 #[test]

@@ -341,12 +341,6 @@ impl Spill {
         self.data.allocated_bytes()
     }
 
-    /// Returns the most space that applying the spill can take in the image.
-    pub(super) fn apply_bytes_max(&self, image: &Image) -> u64 {
-        self.staged_bytes()
-            .min(image.size_bytes() - image.allocated_bytes())
-    }
-
     /// Reads about `step_bytes` of the staged blocks from block `from` on, and advances that past them.
     /// Returns no writes once none is left.
     pub(super) fn read_from(&self, from: &mut u64, step_bytes: u64) -> io::Result<Vec<WriteOp>> {

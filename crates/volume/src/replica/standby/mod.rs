@@ -137,7 +137,9 @@ impl Folder {
     fn apply_all(&mut self, writes: &[WriteOp], records: Option<Listing>) -> io::Result<()> {
         self.pins.expect_known()?;
         self.changes.prepare_for(writes)?;
-        (self.image).write_blocking(WriteBatch::new(writes).listed_in(records), Room::Free)
+        self.for_each_part(writes, |part| {
+            (self.image).write_blocking(WriteBatch::new(part).listed_in(records), Room::Free)
+        })
     }
 }
 
@@ -631,13 +633,5 @@ impl Replica {
         }
         inner.unchecked_bytes_left -= bytes;
         Ok(())
-    }
-
-    /// Like [`expect_room`], with room as well for `unfolded_bytes` to fill the image's holes.
-    fn expect_room_to_fold(&self, bytes: u64, unfolded_bytes: u64) -> io::Result<()> {
-        expect_room(&*self.directory, bytes + unfolded_bytes).or_else(|_| {
-            let hole_bytes = self.image.size_bytes() - self.image.allocated_bytes();
-            expect_room(&*self.directory, bytes + unfolded_bytes.min(hole_bytes))
-        })
     }
 }

@@ -3,6 +3,10 @@
 //! The log is the faster place, but it keeps every version of a block, and is freed only as a whole.
 //! So a catch-up leaves it while there is still room for that, and the spill is freed as it is applied.
 //! Catch-ups that do not fit together take turns.
+//!
+//! Invariant: nothing is staged or sealed in the room that applying the sealed writes will take. That is the room of the
+//! image's holes, and of the old blocks that a pinned cut must save. Suppose that a catch-up has put 100 MiB into the log
+//! of a full image, and 60 MiB are free. Without a pin it is sealed. With one it starts over, and goes to the spill.
 
 use std::cell::LazyCell;
 use std::io;
@@ -16,9 +20,57 @@ use crate::replica::log::StandbyLog;
 use crate::replica::spill::{PIECE_BYTES, SPILL_FILES, Spill};
 use crate::state::Staging;
 use crate::storage::is_out_of_space;
-use crate::units::{BLOCK_BYTES, BlockRange};
+use crate::units::{BLOCK_BYTES, BlockRange, pieces};
+use crate::write_op::WriteOp;
+
+impl Folder {
+    /// Gives `apply` the `writes` in parts. A pin saves all that one part trims before any of that is freed, so
+    /// no part trims more data than one step writes.
+    pub(super) fn for_each_part(
+        &self,
+        writes: &[WriteOp],
+        mut apply: impl FnMut(&[WriteOp]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if self.pins.is_empty() || writes.iter().all(|it| it.data().is_some()) {
+            return apply(writes);
+        }
+        let (mut part, mut trimmed_bytes) = (Vec::new(), 0);
+        for write in writes {
+            let mut rest = write.bytes();
+            if write.data().is_some() {
+                part.push(write.clone());
+                continue;
+            }
+            for data in self.image.data_in(write.bytes()) {
+                for piece in pieces(data?, PIECE_BYTES) {
+                    if trimmed_bytes + (piece.end - piece.start) > PIECE_BYTES {
+                        let before = rest.start..piece.start;
+                        part.extend((!before.is_empty()).then(|| WriteOp::zero(before)));
+                        apply(&std::mem::take(&mut part))?;
+                        (rest.start, trimmed_bytes) = (piece.start, 0);
+                    }
+                    trimmed_bytes += piece.end - piece.start;
+                }
+            }
+            part.push(WriteOp::zero(rest));
+        }
+        apply(&part)
+    }
+}
 
 impl Replica {
+    /// Like [`expect_room`], with room as well for applying `unfolded_bytes` to the image.
+    pub(super) fn expect_room_to_fold(&self, bytes: u64, unfolded_bytes: u64) -> io::Result<()> {
+        let expect = |more| expect_room(&*self.directory, bytes + more);
+        match self.pinned_cuts().is_empty() {
+            // A block either fills a hole or is saved. One step more covers any trim.
+            false => expect(unfolded_bytes + self.spill_step_bytes()),
+            true => expect(unfolded_bytes).or_else(|_| {
+                expect(unfolded_bytes.min(self.image.size_bytes() - self.image.allocated_bytes()))
+            }),
+        }
+    }
+
     /// Whether the log's catch-up should move to the spill now. On a host that is short of space it
     /// does so once it has taken a third, so that the move leaves a third to the host's other standbys.
     pub(super) fn must_spill(&self, log: &StandbyLog) -> io::Result<bool> {
@@ -129,7 +181,7 @@ impl Replica {
 
     /// Fails unless the image has room for all of `spill`, or for a step at a time if that will do.
     pub(super) fn expect_room_to_apply(&self, spill: &Spill) -> io::Result<()> {
-        let whole = expect_room(&*self.directory, spill.apply_bytes_max(&self.image));
+        let whole = self.expect_room_to_fold(0, spill.staged_bytes());
         let suffices = whole.as_ref().is_err_and(is_out_of_space)
             && self.has_room(2 * self.spill_step_bytes())?
             && self.can_free_parts_of_files()?;
