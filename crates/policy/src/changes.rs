@@ -79,6 +79,7 @@ pub fn new_move(record: &DiskRecord, to: &HostName) -> Move {
         started_at: clock::unix_seconds(),
         background: false,
         is_return: false,
+        is_round_trip: false,
         may_go_elsewhere: false,
     }
 }

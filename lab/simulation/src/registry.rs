@@ -98,6 +98,7 @@ impl Registry {
             started_at: 0,
             background: false,
             is_return: false,
+            is_round_trip: false,
             may_go_elsewhere: false,
         }));
     }

@@ -128,6 +128,27 @@ async fn bad_orders_are_refused_and_a_host_is_in_one_rollout_at_a_time() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_rollout_that_returns_its_disks_has_their_changes_recorded() {
+    patiently(async {
+        for returns in [false, true] {
+            let cluster = Cluster::start(Kind::Embedded).await;
+            cluster.create("db", "ash").await;
+            let source = cluster.record("db").await.owner.copy;
+            let options = RolloutOptions {
+                returns,
+                ..RolloutOptions::default()
+            };
+            let id = start(&cluster, &["ash"], options).await;
+            host_in(&cluster, &id, RolloutHostState::Ready).await;
+            let record = cluster.record("db").await;
+            let is_tracked = record.tracked_retired_copies().any(|it| it == source);
+            assert_eq!(is_tracked, returns);
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_goes_out_before_the_window_and_the_estimate_includes_the_wait() {
     patiently(async {
         let cluster = Cluster::start(Kind::Embedded).await;

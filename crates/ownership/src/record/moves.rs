@@ -47,6 +47,9 @@ pub struct Move {
     /// Whether the move brings a disk back to a host that an evacuation took it from.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_return: bool,
+    /// Whether the move takes a disk from its home, for a rollout that will bring it back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_round_trip: bool,
     /// Whether an operator has asked for the move and named no destination, so that another may be chosen.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_go_elsewhere: bool,
@@ -55,7 +58,7 @@ pub struct Move {
 impl Move {
     /// Returns whether the disk is likely to go back to the copy that this move retires.
     pub fn may_be_returned(&self) -> bool {
-        self.evacuation.is_some() && !self.is_return
+        self.is_round_trip || (self.evacuation.is_some() && !self.is_return)
     }
 }
 

@@ -55,6 +55,7 @@ pub(crate) fn job(id: MoveId, to: CopyId) -> Move {
         started_at: 0,
         background: false,
         is_return: false,
+        is_round_trip: false,
         may_go_elsewhere: false,
     }
 }

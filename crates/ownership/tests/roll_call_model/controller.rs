@@ -354,6 +354,7 @@ impl World {
             started_at: 0,
             background: false,
             is_return: false,
+            is_round_trip: false,
             may_go_elsewhere: false,
         })
     }

@@ -232,6 +232,7 @@ pub fn carry_out(
                     held: *held,
                     background: mover.is_preparing,
                     is_return: mover.avoid().is_none(),
+                    is_round_trip: crate::rollout::puts::is_round_trip(cluster, mover, record),
                     rank: *rank,
                     give_up_seconds: mover.give_up_seconds,
                     evacuation: Some(mover.id.clone()),

@@ -10,7 +10,8 @@ use tidewater_api::{Blocked, EvacuationState, RolloutState};
 use tidewater_cluster::Cluster;
 use tidewater_cluster::store::rollouts::{JourneyEntry, Stored, journey_id};
 use tidewater_cluster::store::{Group, Intent, Producer, Put, RegistryUpdate, Wish};
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_version::Version;
 
 use super::machine::Draft;
 use super::update;
@@ -176,6 +177,20 @@ pub fn order(cluster: &Cluster, draft: Draft, wishes: &[schedule::Wish]) -> Opti
             .into_iter()
             .fold(update::in_sequence(cluster), store),
     )
+}
+
+/// Whether `intent` takes this disk from its home, for a rollout that will bring it back. Its next owner then keeps
+/// a record of changes.
+pub(crate) fn is_round_trip(cluster: &Cluster, intent: &Intent, record: &DiskRecord) -> bool {
+    let (Producer::Rollout(id), Some(put)) = (&intent.producer, intent.put()) else {
+        return false;
+    };
+    let will_return = |rollout: Stored| {
+        let journey = rollout.parts.journeys.get(&put.group);
+        rollout.entry.options.returns && journey.is_some_and(|it| it.home == record.owner.host)
+    };
+    cluster.catalog.cluster_version() >= Version::AUDITS
+        && cluster.catalog.rollouts.get(id).is_ok_and(will_return)
 }
 
 /// Whether the intents are paused, or are gone together with their moves, if the rollout's state asks for that.

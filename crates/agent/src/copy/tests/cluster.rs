@@ -117,6 +117,7 @@ impl Cluster {
             started_at: 0,
             background: false,
             is_return: false,
+            is_round_trip: false,
             may_go_elsewhere: false,
         }
     }
