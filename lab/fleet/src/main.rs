@@ -18,6 +18,7 @@ mod patching;
 mod population;
 mod residents;
 mod rollout;
+mod timeline;
 mod watcher;
 
 use anyhow::{Result, ensure};
