@@ -1,6 +1,7 @@
 """A disk with an asynchronous standby has moved to ash, where its guest is idle. Ash's agent is killed, and `cp` writes an older image over
 the owner's. The disk waits, and the operator forces that owner to start. The standby has a flushed write which the owner lacks, so it must be kept.
-With `standby` the operator starts the standby instead, and the write must be served."""
+With `standby` the operator starts the standby instead, and the write must be served.
+With `silent` the standby is down while the owner is forced. With `behind` it has been down since before the move, and is back by then."""
 import shutil
 import sys
 import time
@@ -16,14 +17,25 @@ shutil.copy(rig.image('birch'), f'{rig.ROOT}/older')
 assert drive.write(guest, 2, 2) and drive.flush(guest)
 rig.tw('standby add db --to cedar')
 rig.current('db')
+if 'behind' in sys.argv:
+    rig.agents['cedar']['p'].terminate()
+    rig.agents['cedar']['p'].wait()
 rig.tw('move start db --to ash --wait')
 time.sleep(5)
+if 'silent' in sys.argv:
+    rig.agents['cedar']['p'].terminate()
+    rig.agents['cedar']['p'].wait()
 rig.agents['ash']['p'].kill()
 rig.agents['ash']['p'].wait()
 drive.sh(f'cp {rig.ROOT}/older {rig.image("ash")}')
 rig.agent('ash')
+if 'behind' in sys.argv:
+    rig.agent('cedar')
+time.sleep(3)
 assert rig.until(lambda: rig.tw('disk show db')['waiting'], 30)
 rig.tw(f'disk force-start db --use {"cedar" if "standby" in sys.argv else "ash"}')
+if 'silent' in sys.argv:
+    rig.agent('cedar')
 time.sleep(5)
 guest = drive.connect('ash', 'follow/db', 10)
 found = guest and drive.read(guest, 2, 15)
