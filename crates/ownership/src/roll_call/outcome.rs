@@ -49,20 +49,18 @@ impl DiskRecord {
     pub fn force_start(&self, chosen: &Answer, call: &RollCall) -> Self {
         let mut next = self.clone();
         self.start(&mut next, chosen, true, call);
-        // `chosen` does not know what the replicas of another owner lack. And if its image may be an older one, a replica
-        // at its own position may have more.
-        let may_have_more = |replica: &&CopyLocation| {
-            let is_level = (call.answer(replica)).is_some_and(|it| it.position == chosen.position);
-            chosen.location != self.owner
-                || (is_level && self.doubts(chosen) && chosen.distrusts_its_image())
-        };
-        let replicas: Vec<_> = next
-            .replica_locations()
-            .filter(may_have_more)
-            .cloned()
-            .collect();
-        for replica in replicas {
-            next.keep_copy(&replica, self.epoch, KeepReason::AheadOfOwner, call);
+        // `chosen` does not know what the replicas of another owner lack. And if its image may be an older one, it knows
+        // nothing of any copy: one that is silent or behind may have more, and so may the owner before it.
+        let may_be_older = self.doubts(chosen) && chosen.distrusts_its_image();
+        if chosen.location != self.owner || may_be_older {
+            for replica in Vec::from_iter(next.replica_locations().cloned()) {
+                next.keep_copy(&replica, self.epoch, KeepReason::AheadOfOwner, call);
+            }
+        }
+        let stale = next.retired.iter().filter(|old| old.is_expendable());
+        let last_owner = stale.filter_map(|old| Some((old.owned?, old.location.clone())));
+        if may_be_older && let Some((owned, old)) = last_owner.max_by_key(|(owned, _)| *owned) {
+            next.keep_copy(&old, owned, KeepReason::AheadOfOwner, call);
         }
         next.keep_unreadable_copies(chosen, call);
         let has_every_write = chosen.location == self.owner
