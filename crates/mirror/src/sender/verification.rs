@@ -507,7 +507,7 @@ impl Verification {
     }
 
     /// Counts the peer's reply to the oldest step. The blocks that the peer calls `unreadable` are sent to it in any
-    /// case, so they count only as part of a repair or an audit.
+    /// case, so they count only as part of a repair or an audit. Otherwise they are left out, like any block that is being sent.
     pub(crate) fn acknowledged(&mut self, differing: &Runs, unreadable: &Runs) {
         let is_by_sums = self.unacknowledged.pop_front();
         let is_by_sums = is_by_sums.expect("every acknowledged step was sent");
@@ -515,12 +515,14 @@ impl Verification {
             return audit.doubt(differing);
         }
         let mut differing = BlockSet::from_iter(differing.iter().copied());
+        let bytes_of = |set: &BlockSet| set.iter().map(|run| run.len_bytes()).sum::<u64>();
+        let named = bytes_of(&differing);
         if !matches!(self.mode, VerifyMode::Repair | VerifyMode::Audit) {
             unreadable.iter().for_each(|run| differing.remove(*run));
         }
-        let blocks: u64 = differing.iter().map(|run| run.len()).sum();
-        let different = &mut self.comparison.bytes_different;
-        *different = different.saturating_add(blocks.saturating_mul(BLOCK_BYTES));
+        let (different, result) = (bytes_of(&differing), &mut self.comparison);
+        result.bytes_different = result.bytes_different.saturating_add(different);
+        result.bytes_compared = result.bytes_compared.saturating_sub(named - different);
         self.stop_audit_at_flaw();
     }
 }
