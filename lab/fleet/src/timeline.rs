@@ -51,7 +51,10 @@ impl Timeline {
 
     /// Prints the tables. `link` is what a host can send in a second.
     pub(crate) fn describe(&self, link: f64) {
-        println!("  {:<46}{:>10}{:>10}{:>10}", "seconds until", "half", "90%", "the last");
+        println!(
+            "  {:<46}{:>10}{:>10}{:>10}",
+            "seconds until", "half", "90%", "the last"
+        );
         let passed = |phase: usize, percent| {
             let times = self.hosts.values().filter_map(|host| host.passed_at[phase]);
             percentile(times, percent).unwrap_or_default()

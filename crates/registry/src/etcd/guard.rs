@@ -29,7 +29,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::mpsc,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{
@@ -184,6 +184,17 @@ impl Guard {
                 since = None;
             } else if self.makes_way(since.get_or_insert_with(Instant::now).elapsed(), ports) {
                 return;
+            }
+        }
+    }
+
+    /// Returns after `turn`, or later if another member is seen to be down: then it returns once none has been for `rest`.
+    pub async fn until_turn(&self, turn: Duration, rest: Duration) {
+        let mut due = Instant::now() + turn;
+        while Instant::now() < due {
+            sleep_until(due.min(Instant::now() + WATCH_INTERVAL)).await;
+            if self.look().await.down > 0 {
+                due = due.max(Instant::now() + rest);
             }
         }
     }

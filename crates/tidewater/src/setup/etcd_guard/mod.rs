@@ -33,8 +33,12 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 /// How often the running member is asked what has changed. It is a judgement.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The members restart this far apart after a revocation, so that the others keep their quorum. It is a judgement.
+/// The members restart at least this far apart after a revocation, so that the others keep their quorum. It is a judgement.
 const RESTART_SPACING: Duration = Duration::from_secs(10);
+/// The first member also waits until no other has been down for twice this long, and each later one for this much longer.
+const RESTART_REST: Duration = Duration::from_secs(2);
+/// A member that stays down delays the others' restarts by no more than this, since a revoked key has access meanwhile.
+const RESTART_DELAY_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Args)]
 pub(crate) struct EtcdGuard {
@@ -107,9 +111,12 @@ impl EtcdGuard {
         let tls = security.store_client_config();
         let own = self.advertise_client_urls;
         let for_peers = self.initial_cluster.iter().find(|it| it.ip() == own.ip());
-        let mut guard = Guard::new(own, &self.others(), tls.clone())
-            .with_peer_port(for_peers.map(SocketAddr::port));
-        let (member, lineage) = (OwnMember::new(own, tls), Lineage(&self.data_dir));
+        let new_guard = || {
+            Guard::new(own, &self.others(), tls.clone())
+                .with_peer_port(for_peers.map(SocketAddr::port))
+        };
+        let mut guard = new_guard();
+        let (member, lineage) = (OwnMember::new(own, tls.clone()), Lineage(&self.data_dir));
         loop {
             if self.may_have_forgotten(&log) {
                 tracing::info!(
@@ -146,7 +153,7 @@ impl EtcdGuard {
                     tracing::warn!("no member has a quorum, so this one restarts together with another");
                     etcd.kill().await?;
                 }
-                Some(()) = self.until_restart_is_due(revoked, &member) => {
+                Some(()) = self.until_restart_is_due(revoked, &member, new_guard) => {
                     tracing::info!("etcd restarts, to close the connections of a revoked certificate");
                     stop_in_order(&mut etcd).await?;
                 }
@@ -168,6 +175,7 @@ impl EtcdGuard {
         &self,
         revoked: Option<RevocationList>,
         member: &OwnMember,
+        new_guard: impl Fn() -> Guard,
     ) -> Option<()> {
         let mut revoked = revoked?;
         revoked.until_grown(member).await;
@@ -175,13 +183,20 @@ impl EtcdGuard {
             .others()
             .into_iter()
             .filter(|it| *it < self.advertise_client_urls);
-        let turn = earlier.fold(RESTART_SPACING / 2, |turn, _| turn + RESTART_SPACING);
+        let (turn, rest) = earlier.fold(
+            (RESTART_SPACING / 2, 2 * RESTART_REST),
+            |(turn, rest), _| (turn + RESTART_SPACING, rest + RESTART_REST),
+        );
+        let guard = new_guard();
         let follow = async {
             loop {
                 revoked.until_grown(member).await;
             }
         };
-        tokio::time::timeout(turn, follow).await.unwrap_or(Some(()))
+        tokio::select! {
+            never = follow => never,
+            _ = tokio::time::timeout(turn + RESTART_DELAY_MAX, guard.until_turn(turn, rest)) => Some(()),
+        }
     }
 
     /// A member without a log has never voted, and etcd refuses to start one that has lost its log. Whoever forces
