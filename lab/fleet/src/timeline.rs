@@ -9,6 +9,7 @@ use jiff::Timestamp;
 use tidewater_api::{Evacuation, Move, MoveState};
 use tidewater_ownership::HostName;
 use tidewater_rig::percentile;
+use tidewater_waits::BottleneckKind;
 
 /// A host has passed a phase once its first move, or else every one, has reached that state.
 const PHASES: [(&str, MoveState, bool); 4] = [
@@ -114,12 +115,17 @@ impl Host {
 /// What a host with these moves does, unless all have ended. Copying counts first, since it is what fills the link.
 fn doing(moves: &[&Move]) -> Option<String> {
     let has = |state| moves.iter().any(|job| job.state == state);
-    let mut bottlenecks = moves.iter().filter_map(|job| job.limited_by.as_ref());
+    let kinds = moves
+        .iter()
+        .filter_map(|job| Some(job.limited_by.as_ref()?.kind));
     if has(MoveState::Copying) {
-        Some(match bottlenecks.next() {
-            Some(bottleneck) => format!("copying, limited by {:?}", bottleneck.kind),
-            None => "copying, with no limit reported".to_owned(),
-        })
+        // A move that waits for its turn says nothing about the one that has it.
+        Some(
+            match kinds.min_by_key(|kind| *kind == BottleneckKind::Turn) {
+                Some(kind) => format!("copying, limited by {kind:?}"),
+                None => "copying, with no limit reported".to_owned(),
+            },
+        )
     } else if has(MoveState::Mirroring) || has(MoveState::Ready) || has(MoveState::Switching) {
         Some("only catching up and handing over".to_owned())
     } else {
