@@ -68,4 +68,4 @@ But the first disk needs 8 s at either pace, although its data needs only 4.2 s 
 - **Requests that take room are stored one at a time,** and a commit takes 15 ms here. So disks that name no host, or any disks under `--overcommit-max`, are made at 40 a second, and standbys are added no faster.
   Other disks are made at several hundred a second. An evacuation plans a whole round in one turn, and is not held up.
 - After all 2,000 agents had been stopped and started together, every disk was served again within 15 s.
-- The first run's disks were not all read back, because the agents were restarted during that check by mistake.
+- In the second run all 6,213 disks with a guest read back right, with their standbys. The first run's were not all read back, because the agents were restarted during that check by mistake.
