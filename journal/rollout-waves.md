@@ -12,7 +12,7 @@ A patch that killed each agent a minute after its reboot took 13 of 16 hosts. Th
 **The waves are not stored.** The hosts that are done fill them in the order of their returns, and each host soaks by itself. A stored number of the wave was the first idea. It needs rules for a host that fails after its wave has passed, for a repaired one,
 and for a changed `--soak`, and 7fea7fea would stop at the new field. Without it, the default soak works in a cluster that is half upgraded, which is the first rollout that most operators will run with this release.
 
-**The end of a soak needs evidence.** A host counts as up for 5 s after its last report. A soak that only counted time would pass a canary that died in its last 5 s. So a host must be heard after the end, and checked after it.
+**A soak is time that a leader has watched.** It first ended by the wall clock, with one report and one check after that. [A second reading](bugs/clock-ends-a-soak.md) broke that in three ways.
 
 **The default is the controller's.** A rollout of a half upgraded cluster cannot store a soak, and an orchestrator that calls the API names none. The controller reads TIDEWATER_SOAK as the commands do, so a rig sets it once.
 
@@ -34,11 +34,3 @@ An operator's own moves, and new standbys, may still choose a host that soaks.
 ## Tests
 
 `late_faults` in the controller's tests ends the soak 0.1 s after each of four faults, with and without a new leader. The scheduler's made-up fleets check the waves and the limit for racks in every round.
-
-## What a second reader found
-
-- **A canary that died in the last seconds of its soak counted as soaked,** because its silence hid that it was unheard. That is fixed, and `a_canary_that_dies_as_its_soak_ends_has_not_soaked` tests it.
-- **A clock that jumps ahead ends a soak.** That is open, with the story `rollouts/clock_ends_a_soak.py`.
-
-These were only read, and have no test yet. A host that already has a place keeps it if `--soak` is raised. A fault that heals while the rollout is halted is forgotten. `rollout done` on a failed host passes over `--check`.
-Before `upgrade finish`, another leader uses its own default soak.

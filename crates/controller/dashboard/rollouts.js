@@ -87,8 +87,8 @@ export async function refreshTimeline() {
   const place = (time) => (time - start) / Math.max(end - start, 1);
   const draw = ({ tone, from, to }) => el(`rect.${tone}`, { x: percent(place(from)), width: percent(Math.max(place(to) - place(from), 0.002)), height: "100%" });
   const present = () => !rollout.ended_at && now >= start && now <= end && el("rect", { x: percent(place(now)), y: -7, width: 1, height: 28 });
-  const row = ({ name, state, spans, error, blocked_by, soaks_until }) => {
-    const note = error ?? blocked_by ?? (soaks_until ? `soaks until ${moment(soaks_until)}` : "");
+  const row = ({ name, state, spans, error, blocked_by, soaks_until, check_due }) => {
+    const note = (check_due ? blocked_by : error) ?? blocked_by ?? (soaks_until ? `soaks until ${moment(soaks_until)}` : "");
     const cells = [el("td.name", hostLink(name)), el("td", soaks_until ? badge("soaking", "lime") : badge(state, HOST_TONES[state])), el("td.track", el("svg.turn", spans.map(draw), present()))];
     return el("tr", cells, el(error ? "td.failure" : "td.reason.muted", { title: note }, prose(note)));
   };

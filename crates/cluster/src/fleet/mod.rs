@@ -138,6 +138,8 @@ pub struct Fleet {
     pub power_off_questions: HashMap<HostName, crate::store::PowerOffQuestion>,
     /// The latest inspection of each host that a rollout has had out.
     pub inspections: HashMap<HostName, rollouts::Inspection>,
+    /// When this leader last saw each host's turn in a rollout change.
+    pub turn_changed_at: HashMap<HostName, Seconds>,
     /// The outlook of each rollout that has not ended, by its id.
     pub rollouts: HashMap<String, std::sync::Arc<rollouts::Outlook>>,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
@@ -318,6 +320,7 @@ impl Fleet {
             control_plane: Shared::default(),
             power_off_questions: HashMap::new(),
             inspections: HashMap::new(),
+            turn_changed_at: HashMap::new(),
             rollouts: HashMap::new(),
             progress,
             lags: HashMap::new(),

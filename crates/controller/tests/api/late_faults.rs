@@ -1,5 +1,7 @@
 //! A patch that fails just before its wave has soaked reaches no host of the next, whoever leads by then.
 
+use std::time::{Duration, Instant};
+
 use jiff::Timestamp;
 use tidewater_api::*;
 use tidewater_ownership::{DriveId, HostName};
@@ -16,6 +18,8 @@ enum Fault {
     /// The rollout allows one failure, which must not be that of a canary.
     AllowedDeath,
     Reboot,
+    /// Likewise.
+    AllowedReboot,
     LostDrive,
     FailedCheck,
 }
@@ -80,7 +84,7 @@ async fn halts_in_its_wave(fault: Fault, saying: &str, changes_leader: bool) {
         options: RolloutOptions {
             max_out: 4,
             canary: usize::from(changes_leader),
-            max_failures: usize::from(fault == Fault::AllowedDeath),
+            max_failures: usize::from(matches!(fault, Fault::AllowedDeath | Fault::AllowedReboot)),
             ..RolloutOptions::default()
         },
         safeguards: Safeguards {
@@ -102,7 +106,7 @@ async fn halts_in_its_wave(fault: Fault, saying: &str, changes_leader: bool) {
     }
     match fault {
         Fault::Death | Fault::AllowedDeath => cluster.agent(host).stop().await,
-        Fault::Reboot => restart(&mut cluster, host, 2, 1).await,
+        Fault::Reboot | Fault::AllowedReboot => restart(&mut cluster, host, 2, 1).await,
         Fault::LostDrive => restart(&mut cluster, host, 1, 2).await,
         Fault::FailedCheck => {}
     }
@@ -143,6 +147,43 @@ async fn a_canary_that_dies_as_its_soak_ends_has_not_soaked() {
         "stopped reporting",
         true,
     ))
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_canary_that_reboots_as_its_soak_ends_has_not_soaked() {
+    let fault = Fault::AllowedReboot;
+    patiently(halts_in_its_wave(fault, "rebooted again", true)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_soak_counts_only_while_a_leader_watches_and_is_not_repeated_once_it_is_over() {
+    const OUTAGE: Duration = Duration::from_secs(4);
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        let request = StartRollout {
+            all: true,
+            safeguards: Safeguards {
+                soak_seconds: Some(3600.0),
+                ..Safeguards::default()
+            },
+            ..StartRollout::default()
+        };
+        let id = cluster.client.start_rollout(&request).await.unwrap().id;
+        let canary = patch_until(&cluster, &id, 1).await;
+        cluster.kill_controllers().await;
+        tokio::time::sleep(OUTAGE).await;
+        let restarted = Instant::now();
+        cluster.start_controllers().await;
+        set_soak(&cluster, &id, OUTAGE.as_secs_f64()).await.unwrap();
+        host_in(&cluster, &id, RolloutHostState::Ready).await;
+        assert!(restarted.elapsed() >= OUTAGE);
+
+        cluster.replace_leader().await;
+        let hosts = cluster.client.rollout(&id).await.unwrap().hosts;
+        let canary = hosts.iter().find(|it| it.name == canary.name).unwrap();
+        assert_eq!(canary.soaks_until, None);
+    })
     .await;
 }
 
@@ -188,8 +229,10 @@ async fn a_cluster_that_is_being_upgraded_soaks_by_default_and_stores_nothing_ne
                 .filter(|why| why.contains("wave 1 soaks until"))
         })
         .await;
-        assert_refused(set_soak(&cluster, &id, 5.0).await, "upgrade finish");
-        set_soak(&cluster, &id, 600.0).await.unwrap();
+        // Even this leader's own default could not be promised, since the next may have another.
+        for seconds in [0.0, 5.0, 600.0] {
+            assert_refused(set_soak(&cluster, &id, seconds).await, "upgrade finish");
+        }
         let backup = cluster.backup().await.to_string();
         assert!(backup.contains(&id) && !backup.contains("safeguards"));
         let turn = cluster

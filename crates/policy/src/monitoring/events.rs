@@ -48,6 +48,8 @@ pub fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> Wakeups 
                 wakeups.rollouts = true;
                 if let RolloutChange::Turn { host, .. } = &change {
                     wakeups.hosts.insert(host.clone());
+                    let now = state.fleet.now();
+                    state.fleet.turn_changed_at.insert(host.clone(), now);
                     // A turn has the addresses of a host that this leader has not heard.
                     state.fleet.attention.address_changes +=
                         u64::from(!state.fleet.hosts.contains_key(host));

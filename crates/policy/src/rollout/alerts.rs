@@ -96,7 +96,8 @@ fn check_stuck_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
 /// A check gets as long as a patch, and its worker then fails the host. So after that, no worker is left.
 fn check_unchecked_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
     let (id, draft) = (rollout.id(), draft(cluster, rollout));
-    let mut hosts = (rollout.hosts_in(&[Stage::Patched])).chain(draft.waves().soaking.keys());
+    let mut hosts =
+        (rollout.hosts_in(&[Stage::Patched, Stage::Failed])).chain(draft.waves().soaking.keys());
     let is_overdue = |host: &&HostName| {
         let due = draft.check_due(host, || facts(cluster, rollout, host));
         due.is_some_and(|at| {

@@ -1,70 +1,87 @@
 //! What the records and the reports say about a host that a rollout has out, or has patched.
 
+use std::cell::LazyCell;
+
 use jiff::Timestamp;
+use tidewater_api::RolloutState;
 use tidewater_api::agent::RegistryMark;
-use tidewater_cluster::fleet::Seconds;
+use tidewater_cluster::fleet::{Seconds, UP_SECONDS};
 use tidewater_cluster::store::HostEntry;
 use tidewater_cluster::store::rollouts::{Baseline, Stage, Stored, Turn};
 use tidewater_cluster::{Cluster, missing_drives, owner_flaw, reported_drives};
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
 use tidewater_version::Version;
 
-use super::machine::{Draft, Facts, Knowledge, Sign, Symptom, soak_end, soak_of};
+use super::machine::{Draft, Facts, Knowledge, Sign, Surroundings, Symptom, TURNS_PER_STEP_MAX};
 use crate::facts::standbys;
 use crate::power_off::{self, Obstacle, control_plane};
 
 /// Begins a step of `rollout`.
 pub fn draft<'a>(cluster: &Cluster<'a>, rollout: Stored<'a>) -> Draft<'a> {
-    let (now, soak) = (Timestamp::now(), soak_of(rollout.entry, cluster.soak));
+    let is_silence_a_fault = LazyCell::new(|| is_silence_a_fault(cluster, rollout));
     let watched =
         (rollout.hosts_in(&[Stage::Done])).take_while(|_| !rollout.entry.state.is_final());
     let signs = watched.filter_map(|host| {
         let (entry, turn) = (cluster.catalog.hosts.get(host)?, rollout.turn(host));
         let is_emptied = entry.cordoned && cluster.is_emptied(host);
-        let is_unheard = || {
-            soak_end(turn, soak).is_some_and(|end| {
-                let seconds_ago = now.duration_since(end).as_secs_f64();
-                seconds_ago >= 0.0 && !cluster.has_reported_since(host, cluster.now - seconds_ago)
-            })
-        };
-        let boot = || storable_boot(cluster, host).filter(|_| !is_emptied);
-        // A host that has died just before the end of its soak is both ill and unheard, and has not soaked.
-        let troubles = [
-            illness(cluster, host, entry, turn),
-            is_unheard().then_some(Symptom::Unheard),
-        ];
         let new_boot = || match (turn.boot, is_emptied) {
             (Some(_), true) => Some(Symptom::Boot(None)),
-            (Some(_), false) => None,
-            (None, _) => Some(Symptom::Boot(Some(boot()?))),
+            (None, false) => Some(Symptom::Boot(Some(storable_boot(cluster, host)?))),
+            _ => None,
         };
-        let new_boot = (troubles == [None, None]).then(new_boot).flatten();
-        let symptoms = troubles.into_iter().chain([new_boot]).flatten();
-        Some(symptoms.map(move |symptom| Sign {
+        let symptom = match cluster.is_up(host) {
+            true => illness(cluster, host, entry, turn).or_else(new_boot)?,
+            false if cluster.is_known_down(host) && *is_silence_a_fault => {
+                Symptom::Fault("it stopped reporting")
+            }
+            false => Symptom::Silence,
+        };
+        Some(Sign {
             host: host.clone(),
             symptom,
             is_emptied,
-        }))
+        })
     });
-    Draft::new(rollout, now).knowing(Knowledge {
+    Draft::new(rollout, Timestamp::now()).knowing(Knowledge {
         default_soak: cluster.soak,
-        racks: Some(cluster.catalog),
-        signs: signs.flatten().collect(),
+        may_store_soaks: cluster.catalog.cluster_version() >= Version::ROLLOUT_SAFEGUARDS,
+        surroundings: Some(Box::new(*cluster)),
+        signs: signs.collect(),
     })
 }
 
-/// What has gone wrong with a host since it was done in `turn`. This runs for every such host at each step, so it only looks at
-/// what the host says of itself.
-fn illness(cluster: &Cluster, host: &HostName, entry: &HostEntry, turn: &Turn) -> Option<Symptom> {
-    if !cluster.is_up(host) {
-        let is_certain = cluster.is_known_down(host)
-            && cluster.fleet.has_long_heard_hosts(cluster.now)
-            && !cluster.fleet.is_still_gathering(cluster.now);
-        return Some(match is_certain {
-            true => Symptom::Fault("it stopped reporting"),
-            false => Symptom::Silence,
-        });
+impl Surroundings for Cluster<'_> {
+    fn rack(&self, host: &HostName) -> Option<&str> {
+        self.catalog.rack_of(host)
     }
+
+    fn seconds_heard(&self, host: &HostName) -> Seconds {
+        let changed_at = self.fleet.turn_changed_at.get(host).copied().unwrap_or(0.0);
+        let status = self.host_status(host);
+        let heard = status.and_then(|it| Some(it.measured? - it.up_since.max(changed_at)));
+        heard.unwrap_or(0.0).max(0.0)
+    }
+}
+
+/// Whether a patched host that is known to be down has failed. The leader must be hearing the others.
+///
+/// A halt keeps a leader that is cut off from much of the fleet from cordoning all of that. So a halted rollout blames
+/// no host for its silence while more are faltering than one step could fail.
+fn is_silence_a_fault(cluster: &Cluster, rollout: Stored) -> bool {
+    let falters = |host: &&HostName| {
+        let is_steady = (cluster.host_status(host))
+            .is_some_and(|it| it.is_fresh(cluster.now) && cluster.now - it.up_since >= UP_SECONDS);
+        !is_steady && !cluster.is_emptied(host)
+    };
+    cluster.fleet.has_long_heard_hosts(cluster.now)
+        && !cluster.fleet.is_still_gathering(cluster.now)
+        && (rollout.entry.state != RolloutState::Halted
+            || rollout.hosts_in(&[Stage::Done]).filter(falters).count() <= TURNS_PER_STEP_MAX)
+}
+
+/// What has gone wrong with a host that is up, since it was done in `turn`. This runs for every such host at each step, so it only
+/// looks at what the host says of itself.
+fn illness(cluster: &Cluster, host: &HostName, entry: &HostEntry, turn: &Turn) -> Option<Symptom> {
     let agent = cluster.host_status(host)?.agent.as_ref()?;
     if agent.boot != 0 && turn.boot.is_some_and(|boot| boot != agent.boot) {
         return Some(Symptom::Fault("it rebooted again"));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use jiff::Timestamp;
 use tidewater_api::EvacuationState;
 use tidewater_cluster::store::rollouts::{JourneyEntry, Stage, Stored};
 use tidewater_cluster::{Cluster, clock};
@@ -30,8 +31,9 @@ pub fn gather(cluster: &Cluster, rollout: Stored) -> Roll {
         }
     }
     let (options, draft) = (&rollout.entry.options, draft(cluster, rollout));
+    let now = Timestamp::now();
     for (host, soak) in &draft.waves().soaking {
-        let seconds_left = -clock::age(soak.until).as_secs_f64();
+        let seconds_left = soak.until.duration_since(now).as_secs_f64();
         hosts.insert(
             host.clone(),
             tidewater_schedule::Stage::Soaking { seconds_left },

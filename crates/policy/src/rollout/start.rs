@@ -65,7 +65,7 @@ pub fn set_limits(cluster: &Cluster, draft: &mut Draft, request: &SetRollout) ->
 }
 
 /// The safeguards of `entry`, with its soak spelled out. The previous release would stop at any, so a cluster that may still have
-/// it stores none, and each leader applies its own default.
+/// it stores none, and each leader applies its own default. Such a cluster can therefore promise no soak, even of that length.
 fn storable_safeguards(
     cluster: &Cluster,
     entry: &RolloutEntry,
@@ -86,7 +86,9 @@ fn storable_safeguards(
         soak_seconds,
         ..asked.clone()
     };
-    let is_moot = soak == cluster.soak || entry.options.canary == 0;
+    let is_moot = asked.soak_seconds.is_none()
+        || (soak.is_zero() && cluster.soak.is_zero())
+        || entry.options.canary == 0;
     if is_dry_run || cluster.catalog.cluster_version() >= Version::ROLLOUT_SAFEGUARDS {
         Ok(with_soak(Some(soak.as_secs_f64())))
     } else if is_moot && with_soak(None).is_default() {

@@ -215,7 +215,9 @@ fn usual_wait(cluster: &Cluster, draft: &Draft, host: &HostName) -> Option<Strin
                 "it was ready, so its patch may have begun. If it has not, run `tidewater rollout skip {id} --host {host}`"
             ));
         }
-        Stage::Clearing => draft.closure().or_else(|| draft.doubt()),
+        Stage::Clearing => {
+            (draft.closure().or_else(|| draft.doubt())).or_else(|| draft.earlier_wave(host))
+        }
         Stage::Draining if draft.entry.state != RolloutState::Running => return draft.closure(),
         Stage::Patched => return facts().lack.map(str::to_owned),
         _ => None,

@@ -184,8 +184,7 @@ pub(crate) fn host_note(host: &RolloutHost) -> String {
         .worker
         .as_ref()
         .map(|worker| format!("taken by {worker}"));
-    host.error
-        .clone()
+    (host.error.clone().filter(|_| host.check_due.is_none()))
         .or(host.blocked_by.clone())
         .or(worker)
         .or_else(|| Some(format!("soaks until {}", moment(host.soaks_until?))))

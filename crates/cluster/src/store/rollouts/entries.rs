@@ -96,6 +96,12 @@ pub struct Turn {
     /// The latest moment after which a host that is done has passed the operator's check, if that was awaited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checked_since: Option<Timestamp>,
+    /// For how long leaders had seen a host that is done stay well, when this was stored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub soaked_seconds: Option<f64>,
+    /// When an operator said that a host which has failed is repaired, if it has yet to pass its check.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repaired_at: Option<Timestamp>,
 }
 
 /// The stages of a turn, in their usual order.

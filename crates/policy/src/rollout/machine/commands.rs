@@ -56,7 +56,10 @@ impl Draft<'_> {
             (Stage::Down, Some(other)) if !is_free => Some(format!("{other} has taken it")),
             (Stage::Patched, _) => Some("it has been patched".to_owned()),
             (Stage::Ready | Stage::Down, _) if !facts.is_safe => Some(hindrance()),
-            (Stage::Ready | Stage::Down, _) => self.closure().or_else(|| self.doubt()),
+            (Stage::Ready, _) => {
+                (self.closure().or_else(|| self.doubt())).or_else(|| self.earlier_wave(host))
+            }
+            (Stage::Down, _) => self.closure().or_else(|| self.doubt()),
             (stage, _) => Some(self.closure().unwrap_or(format!("it is {}", stage.shown()))),
         };
         if let Some(why) = refusal {
@@ -105,7 +108,12 @@ impl Draft<'_> {
                          `tidewater rollout skip {id} --host {host}` and `tidewater host uncordon {host}`"
                     )));
                 }
-                None => self.enter_done(host, facts),
+                None if !self.needs_checks() => self.enter_done(host, facts),
+                None => {
+                    let (error, at) = (turn.error.clone(), turn.repaired_at.unwrap_or(self.now));
+                    let turn = self.enter(host, Stage::Failed);
+                    (turn.error, turn.repaired_at) = (error, Some(at));
+                }
             },
             (stage, Some(why)) if stage == Stage::Done || turn.may_be_patching() => {
                 self.fail(host, tidy(why))

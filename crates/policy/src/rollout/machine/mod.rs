@@ -8,7 +8,7 @@
 //! These things stay true:
 //!
 //! - At most `max_out` hosts are out, and at most `max_down` of them have a *place*, from `Clearing` on.
-//! - No host gets a place until every earlier wave is done and has soaked (`waves`). The canaries are the first wave.
+//! - No host gets a place or is handed out until every earlier wave is done and has soaked (`waves`). The canaries are the first wave.
 //! - A host is handed out only while the rollout runs, a window is open, and nothing depends on the host.
 //! - A host that was ever ready keeps its place until it is back, has failed, or an operator says otherwise. An
 //!   orchestrator need not say that it has begun to patch it, so not even a cancellation opens it at once.
@@ -28,9 +28,9 @@ use tidewater_api::{RolloutState, TurnTimes};
 use tidewater_cluster::store::rollouts::{Baseline, RolloutEntry, Stage, Stored, Turn};
 use tidewater_ownership::HostName;
 
-pub(crate) use self::watch::{Knowledge, Sign, Symptom};
+pub(crate) use self::watch::{Knowledge, Sign, Surroundings, Symptom};
 use self::waves::Waves;
-pub(crate) use self::waves::{soak_end, soak_of};
+pub(crate) use self::waves::soak_of;
 
 /// How many turns one step may change. Each takes up to four of a transaction's 127 operations.
 pub const TURNS_PER_STEP_MAX: usize = 30;
@@ -150,8 +150,9 @@ impl<'a> Draft<'a> {
             (turn.ready_at, turn.worker, turn.error) = (None, None, None);
         }
         if stage != Stage::Done {
-            (turn.boot, turn.checked_since) = (None, None);
+            (turn.boot, turn.checked_since, turn.soaked_seconds) = (None, None, None);
         }
+        turn.repaired_at = None;
         turn
     }
 
@@ -199,7 +200,7 @@ impl<'a> Draft<'a> {
     }
 
     fn is_rack_full(&self, host: &HostName) -> bool {
-        let rack = |host| self.knowledge.racks?.rack(host);
+        let rack = |host| self.knowledge.surroundings.as_ref()?.rack(host);
         let neighbours = || {
             self.hosts_in(Stage::OUT)
                 .filter(|it| rack(it) == rack(host))
@@ -238,9 +239,11 @@ impl<'a> Draft<'a> {
 
     /// Ends the rollout if every host has had its turn. The caller must know that no move is still to come.
     pub fn complete(&mut self) {
+        let awaits_check = |host| self.turn(host).repaired_at.is_some();
         if self.entry.state == RolloutState::Running
             && self.stored.hosts_left() == 0
             && self.doubt().is_none()
+            && !self.hosts_in(&[Stage::Failed]).any(awaits_check)
         {
             (self.entry.state, self.entry.ended_at) = (RolloutState::Completed, Some(self.now));
         }
@@ -265,6 +268,7 @@ impl<'a> Draft<'a> {
 
     fn advance_host(&mut self, host: &HostName, turn: &Turn, facts: Facts) {
         let is_open = || self.closure().is_none();
+        let is_due = || is_open() && self.earlier_wave(host).is_none();
         let since = |moment: Option<Timestamp>| moment.map(|at| self.now.duration_since(at));
         let timeout = self.entry.options.host_timeout_seconds;
         let is_late = facts.has_listened
@@ -307,7 +311,7 @@ impl<'a> Draft<'a> {
                     Stage::Waiting
                 }
             }
-            Stage::Ready if !is_open() || (facts.has_listened && !facts.is_safe) => Stage::Clearing,
+            Stage::Ready if !is_due() || (facts.has_listened && !facts.is_safe) => Stage::Clearing,
             // Sync standbys protect less for as long as their host is ready.
             Stage::Ready
                 if self.entry.options.keep_standbys && since(turn.ready_at) > Some(UNTAKEN_MAX) =>
@@ -317,7 +321,7 @@ impl<'a> Draft<'a> {
                 ));
             }
             Stage::Clearing
-                if facts.is_safe && facts.is_current && is_open() && self.doubt().is_none() =>
+                if facts.is_safe && facts.is_current && is_due() && self.doubt().is_none() =>
             {
                 return self.offer(host, turn, &facts);
             }

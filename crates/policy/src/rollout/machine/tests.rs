@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::{
     CheckedHost, FinishHost, RolloutOptions, RolloutState, SetRollout, TakeHost, WaveSize,
@@ -7,18 +9,21 @@ use tidewater_cluster::store::Versioned;
 use tidewater_cluster::store::rollouts::{Parts, RolloutEntry, Stage, Stored};
 use tidewater_ownership::HostName;
 
-use super::watch::Racks;
-use super::{Draft, Facts, Knowledge, Sign, Symptom, UNTAKEN_MAX};
+use super::{Draft, Facts, Knowledge, Sign, Surroundings, Symptom, UNTAKEN_MAX};
 
 const SOAK: SignedDuration = SignedDuration::from_mins(10);
 const NOBODY: [usize; 0] = [];
 
 /// A rollout whose steps are applied at once.
+#[derive(Debug)]
 struct World {
     entry: Versioned<RolloutEntry>,
     parts: Parts,
     now: Timestamp,
     signs: Vec<Sign>,
+    /// Since when the leader has heard each host in its present turn.
+    heard_since: BTreeMap<HostName, Timestamp>,
+    may_store_soaks: bool,
 }
 
 fn host(number: usize) -> HostName {
@@ -33,12 +38,15 @@ fn sign(number: usize, symptom: Symptom) -> Sign {
     }
 }
 
-#[derive(Debug)]
-struct OddAndEven;
-
-impl Racks for OddAndEven {
+impl Surroundings for &World {
     fn rack(&self, host: &HostName) -> Option<&str> {
         Some(["even", "odd"][usize::from(host.as_str().as_bytes()[1] % 2)])
+    }
+
+    fn seconds_heard(&self, host: &HostName) -> f64 {
+        self.now
+            .duration_since(self.heard_since[host])
+            .as_secs_f64()
     }
 }
 
@@ -65,6 +73,8 @@ impl World {
             parts: Parts::new((0..hosts).map(host).collect()),
             now,
             signs: Vec::new(),
+            heard_since: BTreeMap::new(),
+            may_store_soaks: true,
         }
     }
 
@@ -78,16 +88,25 @@ impl World {
     fn step<T>(&mut self, act: impl FnOnce(&mut Draft) -> T) -> T {
         let mut draft = Draft::new(self.stored(), self.now).knowing(Knowledge {
             default_soak: SignedDuration::ZERO,
-            racks: Some(&OddAndEven),
+            may_store_soaks: self.may_store_soaks,
+            surroundings: Some(Box::new(&*self)),
             signs: self.signs.clone(),
         });
         let result = act(&mut draft);
-        let Draft { entry, turns, .. } = draft;
+        let (entry, turns) = (draft.entry.clone(), draft.turns.clone());
+        drop(draft);
         self.entry.value = entry;
         for (host, turn) in turns {
             self.parts.set_turn(&host, Some(versioned(turn)));
+            self.heard_since.insert(host, self.now);
         }
         result
+    }
+
+    /// Lets `time` pass on the wall clock alone, as when no controller runs, and has a new leader take over.
+    fn look_away(&mut self, time: SignedDuration) {
+        self.now += time;
+        self.heard_since.values_mut().for_each(|it| *it = self.now);
     }
 
     /// Lets every host get as far as it can without being patched.
@@ -375,16 +394,15 @@ fn a_silent_patched_host_holds_up_the_rollout_and_a_dead_one_counts_as_a_failure
 }
 
 #[test]
-fn each_wave_soaks_and_is_heard_afterwards_before_the_next_and_the_last_does_not() {
+fn each_wave_is_watched_for_its_whole_soak_before_the_next_and_the_last_does_not() {
     let mut world = World::in_waves(0);
     for wave in [&[0][..], &[1, 2, 3]] {
         assert_eq!(world.patch_all(), wave);
         world.now += SOAK - SignedDuration::from_secs(1);
         assert_eq!(world.patch_all(), NOBODY);
-        world.now += SignedDuration::from_secs(1);
-        world.signs = vec![sign(wave[0], Symptom::Unheard)];
+        world.look_away(SOAK);
         assert_eq!(world.patch_all(), NOBODY);
-        world.signs.clear();
+        world.now += SignedDuration::from_secs(1);
     }
     assert_eq!(world.patch_all().len(), 5);
     assert!(world.step(|draft| draft.waves().soaking.is_empty()));
@@ -413,7 +431,9 @@ fn a_canary_that_fails_in_its_soak_halts_even_if_it_is_cordoned_and_soaks_anew_o
     (world.step(|draft| draft.set_state(RolloutState::Running))).unwrap();
     assert_eq!(world.patch_all(), NOBODY);
     // After its soak, an operator may reboot it.
-    (world.now, world.signs) = (world.now + SOAK, signs);
+    world.now += SOAK;
+    world.step(|draft| draft.advance(|_| well()));
+    world.signs = signs;
     assert_eq!(world.patch_all(), [1, 2, 3]);
 }
 
@@ -476,4 +496,101 @@ fn new_limits_bind_the_next_hosts() {
         [Stage::OUT, Stage::PLACED].map(|it| world.stored().count(it)),
         [3, 2]
     );
+}
+
+#[test]
+fn a_longer_soak_holds_back_the_hosts_that_already_have_places() {
+    let mut world = World::in_waves(0);
+    world.patch_all();
+    world.now += SOAK;
+    world.settle();
+    world.take(1, "a", well()).unwrap();
+    let request = SetRollout {
+        soak_seconds: Some(2.0 * SOAK.as_secs_f64()),
+        ..SetRollout::default()
+    };
+    world.step(|draft| draft.set_limits(&request)).unwrap();
+    assert!(world.take(2, "a", well()).is_err());
+    assert_eq!(world.patch_all(), NOBODY);
+    assert_eq!(world.stage(1), Stage::Down);
+    world.now += SOAK;
+    assert_eq!(world.patch_all(), [2, 3]);
+}
+
+#[test]
+fn only_one_of_the_hosts_that_have_places_replaces_a_canary_that_fails_late() {
+    let mut world = World::in_waves(0);
+    world.patch_all();
+    world.now += SOAK;
+    world.settle();
+    world.check(0, true);
+    world.settle();
+    (world.step(|draft| draft.set_state(RolloutState::Running))).unwrap();
+    assert_eq!(world.patch_all(), [1]);
+    assert_eq!(world.patch_all(), NOBODY);
+    world.now += SOAK;
+    assert_eq!(world.patch_all(), [2, 3, 4]);
+}
+
+#[test]
+fn a_fault_that_heals_during_a_halt_has_failed_its_host() {
+    let mut world = World::in_waves(0);
+    world.patch_all();
+    world.now += SOAK;
+    world.patch_all();
+    world.check(1, true);
+    assert_eq!(world.entry.state, RolloutState::Halted);
+    world.signs = vec![sign(2, Symptom::Fault("one of its drives has gone"))];
+    world.settle();
+    world.signs.clear();
+    (world.step(|draft| draft.set_state(RolloutState::Running))).unwrap();
+    assert_eq!(world.stage(2), Stage::Failed);
+}
+
+#[test]
+fn a_host_that_was_repaired_is_done_only_once_it_has_passed_its_check() {
+    let mut world = World::new(1, RolloutOptions::default());
+    world.entry.value.safeguards.check = true;
+    world.settle();
+    world.finish(0, None, true).unwrap();
+    (world.step(|draft| draft.set_state(RolloutState::Running))).unwrap();
+    for (has_failed, stage) in [(true, Stage::Failed), (false, Stage::Done)] {
+        assert_eq!(world.step(|it| it.check_due(&host(0), well)), None);
+        world.now += SOAK;
+        world.finish(0, None, false).unwrap();
+        world.step(|draft| draft.complete());
+        assert_eq!(
+            (world.stage(0), world.entry.state),
+            (Stage::Failed, RolloutState::Running)
+        );
+        world.check(0, has_failed);
+        assert_eq!(world.stage(0), stage);
+    }
+}
+
+#[test]
+fn a_canary_that_is_found_ill_after_the_end_of_its_soak_has_not_soaked() {
+    let mut world = World::in_waves(5);
+    world.patch_all();
+    world.now += SOAK;
+    world.signs = vec![sign(0, Symptom::Fault("one of its drives has gone"))];
+    assert_eq!(world.patch_all(), NOBODY);
+    assert_eq!(world.entry.state, RolloutState::Halted);
+}
+
+#[test]
+fn where_nothing_can_be_stored_a_new_leader_repeats_only_a_soak_that_was_not_over() {
+    let mut world = World::in_waves(0);
+    (world.may_store_soaks, world.entry.value.safeguards.waves) = (false, Vec::new());
+    world.patch_all();
+    world.now += SOAK / 2;
+    world.settle();
+    world.look_away(SOAK);
+    world.now += SOAK / 2;
+    assert_eq!(world.patch_all(), NOBODY);
+    world.now += SOAK / 2;
+    world.settle();
+    world.look_away(SOAK);
+    assert_eq!(world.patch_all().len(), 8);
+    assert_eq!(world.stored().turn(&host(0)).soaked_seconds, None);
 }

@@ -9,10 +9,9 @@
 use std::fmt::Debug;
 
 use jiff::{SignedDuration, Timestamp};
-use tidewater_api::{CheckedHost, RolloutState};
+use tidewater_api::CheckedHost;
 use tidewater_cluster::ApiResult;
-use tidewater_cluster::store::Catalog;
-use tidewater_cluster::store::rollouts::Stage;
+use tidewater_cluster::store::rollouts::{Stage, Turn};
 use tidewater_ownership::HostName;
 
 use super::commands::tidy;
@@ -23,20 +22,19 @@ use super::{Draft, Facts, TURNS_PER_STEP_MAX};
 pub(crate) struct Knowledge<'a> {
     /// The soak of a rollout that names none.
     pub default_soak: SignedDuration,
-    pub racks: Option<&'a dyn Racks>,
+    /// Whether the registry may be told how long a host has soaked.
+    pub may_store_soaks: bool,
+    pub surroundings: Option<Box<dyn Surroundings + 'a>>,
     /// In the order of their hosts' names.
     pub signs: Vec<Sign>,
 }
 
-/// Says which rack each host is in.
-pub(crate) trait Racks: Debug + Sync {
+/// What a step may ask about any host.
+pub(crate) trait Surroundings: Debug + Send + Sync {
     fn rack(&self, host: &HostName) -> Option<&str>;
-}
 
-impl Racks for Catalog {
-    fn rack(&self, host: &HostName) -> Option<&str> {
-        self.rack_of(host)
-    }
+    /// For how long this leader has heard the host without a break, up to its last report and since its turn was stored.
+    fn seconds_heard(&self, host: &HostName) -> f64;
 }
 
 /// Something unusual about a host that is done.
@@ -54,16 +52,16 @@ pub(crate) enum Symptom {
     Fault(&'static str),
     /// It does not report, but this leader has not heard the others for long enough to call it down.
     Silence,
-    /// Its last report is from before the end of its soak.
-    Unheard,
     /// It is well, and its turn should have this [`boot`](tidewater_cluster::store::rollouts::Turn::boot).
     Boot(Option<u64>),
 }
 
 impl Knowledge<'_> {
-    pub(super) fn is_unheard(&self, host: &HostName) -> bool {
-        let from = &self.signs[self.signs.partition_point(|it| it.host < *host)..];
-        (from.iter().take_while(|it| it.host == *host)).any(|it| it.symptom == Symptom::Unheard)
+    /// For how long `host` has been seen to stay well since its turn was stored. Nobody knows when one that is ill fell so.
+    pub(super) fn seconds_well(&self, host: &HostName) -> f64 {
+        let sign = self.signs.binary_search_by(|it| it.host.cmp(host));
+        let is_ill = sign.is_ok_and(|it| !matches!(self.signs[it].symptom, Symptom::Boot(_)));
+        (self.surroundings.as_ref().filter(|_| !is_ill)).map_or(0.0, |it| it.seconds_heard(host))
     }
 }
 
@@ -78,32 +76,42 @@ impl Draft<'_> {
             let (host, what) = match sign.symptom {
                 Symptom::Silence => (&sign.host, "it does not report"),
                 Symptom::Fault(what) => (&sign.host, what),
-                Symptom::Unheard | Symptom::Boot(_) => return None,
+                Symptom::Boot(_) => return None,
             };
             (self.turn(host).stage == Stage::Done && !self.may_be_off(host, sign.is_emptied))
                 .then(|| format!("{host} has been patched, and {what}"))
         })
     }
 
-    /// Fails the hosts that have not stayed well. A halted rollout fails no more of them until it is resumed. A leader
-    /// that is cut off from most of the fleet would otherwise cordon every host that has been patched.
+    /// Fails the hosts that have not stayed well, and notes how long the others have.
     pub(super) fn watch(&mut self) {
-        let is_halted = self.entry.state == RolloutState::Halted;
         let due = self.knowledge.signs.iter().filter(|sign| {
             let may_be_off = || self.may_be_off(&sign.host, sign.is_emptied);
             match sign.symptom {
-                Symptom::Fault(_) => !is_halted && !may_be_off(),
+                Symptom::Fault(_) => !may_be_off(),
                 Symptom::Boot(boot) => boot.is_some() || may_be_off(),
-                Symptom::Silence | Symptom::Unheard => false,
+                Symptom::Silence => false,
             }
         });
         for Sign { host, symptom, .. } in Vec::from_iter(due.take(TURNS_PER_STEP_MAX).cloned()) {
             match symptom {
                 Symptom::Fault(what) => self.fail(&host, format!("after it was patched, {what}")),
-                Symptom::Boot(boot) => self.enter(&host, Stage::Done).boot = boot,
-                Symptom::Silence | Symptom::Unheard => {}
+                Symptom::Boot(boot) => self.stay_done(&host).boot = boot,
+                Symptom::Silence => {}
             }
         }
+        let room = TURNS_PER_STEP_MAX.saturating_sub(self.turns.len());
+        for host in Vec::from_iter(self.waves().unstored.iter().take(room).cloned()) {
+            self.stay_done(&host);
+        }
+    }
+
+    /// Rewrites the turn of a host that is done. The leader counts anew from each change, so this adds up what it has counted.
+    fn stay_done(&mut self, host: &HostName) -> &mut Turn {
+        let seconds = (self.knowledge.may_store_soaks).then(|| self.seconds_soaked(host));
+        let turn = self.enter(host, Stage::Done);
+        turn.soaked_seconds = seconds;
+        turn
     }
 
     /// Whether a host is done only once it has passed the operator's check. Nobody runs that after a cancellation.
@@ -111,7 +119,7 @@ impl Draft<'_> {
         self.entry.safeguards.check && !self.entry.state.is_final()
     }
 
-    /// The moment after which the operator's check of `host` must begin, if the host waits for one.
+    /// Names the operator's check for which `host` waits, if it does. Only a check that began after this was shown can quote it.
     pub(crate) fn check_due(
         &self,
         host: &HostName,
@@ -120,8 +128,8 @@ impl Draft<'_> {
         let turn = self.needs_checks().then(|| self.turn(host))?;
         match turn.stage {
             Stage::Patched => turn.times.down_at.filter(|_| facts().is_back()),
-            _ => Some(self.waves().soaking.get(host)?.until)
-                .filter(|until| *until <= self.now && turn.checked_since < Some(*until)),
+            Stage::Failed => turn.repaired_at.filter(|_| facts().lack.is_none()),
+            _ => self.waves().soaking.get(host)?.check_due,
         }
     }
 
@@ -137,15 +145,17 @@ impl Draft<'_> {
         let is_awaited = since == self.check_due(host, || facts.clone());
         let counts = match turn.stage {
             Stage::Patched => since == turn.times.down_at,
+            Stage::Failed => since == turn.repaired_at,
             Stage::Done => since >= turn.times.ended_at && !self.may_be_off(host, facts.is_emptied),
             _ => false,
         };
         match (&request.failure, turn.stage) {
-            (Some(why), _) if counts => self.fail(host, tidy(why)),
-            (None, Stage::Patched) if is_awaited => self.enter_done(host, facts),
-            (None, Stage::Done) if is_awaited => {
-                self.enter(host, Stage::Done).checked_since = since
+            (Some(why), Stage::Failed) if counts => {
+                self.enter(host, Stage::Failed).error = Some(tidy(why))
             }
+            (Some(why), _) if counts => self.fail(host, tidy(why)),
+            (None, Stage::Patched | Stage::Failed) if is_awaited => self.enter_done(host, facts),
+            (None, Stage::Done) if is_awaited => self.stay_done(host).checked_since = since,
             _ => {}
         }
         Ok(())

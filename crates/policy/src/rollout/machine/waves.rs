@@ -1,20 +1,28 @@
 //! Which wave a rollout is in, and which of its hosts are soaking.
 //!
-//! Nothing of this is stored. The hosts that are done fill the waves in the order in which they came back, so every leader finds
-//! the same waves. A host has *soaked* once it has been done for the soak's length, and has since been heard and checked. No host
-//! gets a place beyond the first wave that is not full of such hosts. A wave that no host follows does not soak.
+//! The waves are not stored. The hosts that are done fill them in the order in which they came back, so every leader finds the same
+//! ones. A host has *soaked* once leaders have seen it stay well for the soak's length, by their monotonic clocks, and it has then
+//! been checked. No host gets a place or is handed out beyond the first wave that is not full of such hosts. A wave that no host
+//! follows does not soak.
 //!
 //! Take waves of 1 and 3, and a soak of ten minutes. The canary is back at 12:00, so three more may go down from 12:10. The last
-//! of those is back at 12:30, and the rest follow from 12:40. If one of the three fails, another takes its place and soaks too.
+//! of those is back at 12:30. No controller runs from 12:35 to 13:00, so the rest follow from 13:05. If one of the three fails,
+//! another takes its place and soaks too.
 
 use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::Wave;
-use tidewater_cluster::store::rollouts::{RolloutEntry, Stage, Turn};
+use tidewater_cluster::store::rollouts::{RolloutEntry, Stage};
 use tidewater_ownership::HostName;
 
 use super::Draft;
+
+/// A change of leader loses at most this share of a soak, or [`UNSTORED_SECONDS_MIN`]. Each host costs its inverse in writes.
+const UNSTORED_SHARE: f64 = 0.1;
+const UNSTORED_SECONDS_MIN: f64 = 5.0;
+/// The stages of the hosts that have been handed out, and are not back.
+const HANDED_OUT: &[Stage] = &[Stage::Ready, Stage::Down, Stage::Patched];
 
 /// The waves of a rollout at one moment.
 #[derive(Debug)]
@@ -23,6 +31,8 @@ pub(crate) struct Waves {
     pub ends: Vec<usize>,
     /// The hosts that have yet to soak.
     pub soaking: BTreeMap<HostName, Soak>,
+    /// The hosts of whose soaks the registry should be told.
+    pub unstored: Vec<HostName>,
     done: usize,
     /// How many hosts are done, or can still be.
     reach: usize,
@@ -32,7 +42,10 @@ pub(crate) struct Waves {
 pub(crate) struct Soak {
     /// The index of the host's wave.
     pub wave: usize,
+    /// When it should have been watched for long enough.
     pub until: Timestamp,
+    /// Names the check that must still pass, once it has been.
+    pub check_due: Option<Timestamp>,
 }
 
 /// How long the waves of `entry` soak, if the controller has this `default`.
@@ -41,12 +54,6 @@ pub(crate) fn soak_of(entry: &RolloutEntry, default: SignedDuration) -> SignedDu
     chosen
         .and_then(|it| SignedDuration::try_from_secs_f64(it).ok())
         .unwrap_or(default)
-}
-
-/// When a `soak` of the host that is done in `turn` can end.
-pub(crate) fn soak_end(turn: &Turn, soak: SignedDuration) -> Option<Timestamp> {
-    let end = turn.times.ended_at?.checked_add(soak);
-    soak.is_positive().then(|| end.unwrap_or(Timestamp::MAX))
 }
 
 impl Draft<'_> {
@@ -59,19 +66,32 @@ impl Draft<'_> {
             let hosts = self.stored.parts.roster.len();
             let reach = hosts.saturating_sub(self.count(&[Stage::Failed, Stage::Skipped]));
             let ends = Vec::from_iter(self.entry.wave_ends(hosts).filter(|end| *end < reach));
-            Waves {
-                soaking: self.soaking(&ends),
+            let mut waves = Waves {
+                soaking: BTreeMap::new(),
+                unstored: Vec::new(),
                 done: self.count(&[Stage::Done]),
                 ends,
                 reach,
+            };
+            if self.soak().is_positive() && !self.entry.state.is_final() {
+                self.find_soaks(&mut waves);
             }
+            waves
         })
     }
 
-    fn soaking(&self, ends: &[usize]) -> BTreeMap<HostName, Soak> {
-        let (soak, is_final) = (self.soak(), self.entry.state.is_final());
-        let Some(&in_waves) = ends.last().filter(|_| soak.is_positive() && !is_final) else {
-            return BTreeMap::new();
+    /// For how long leaders have seen `host` stay well since it was done.
+    pub(super) fn seconds_soaked(&self, host: &HostName) -> f64 {
+        let stored = self.turn(host).soaked_seconds.unwrap_or(0.0);
+        match self.turns.contains_key(host) {
+            true => stored,
+            false => stored + self.knowledge.seconds_well(host),
+        }
+    }
+
+    fn find_soaks(&self, waves: &mut Waves) {
+        let Some(&in_waves) = waves.ends.last() else {
+            return;
         };
         let done = self.hosts_in(&[Stage::Done]);
         let mut done = Vec::from_iter(done.map(|host| (self.turn(host).times.ended_at, host)));
@@ -80,15 +100,34 @@ impl Draft<'_> {
             done.truncate(in_waves);
         }
         done.sort_unstable();
-        let soaking = done.iter().enumerate().filter_map(|(rank, (_, host))| {
-            let turn = self.turn(host);
-            let until = soak_end(turn, soak)?;
-            let is_checked = !self.entry.safeguards.check || turn.checked_since >= Some(until);
-            let has_soaked = until <= self.now && is_checked && !self.knowledge.is_unheard(host);
-            let wave = ends.partition_point(|end| *end <= rank);
-            (!has_soaked).then(|| ((*host).clone(), Soak { wave, until }))
-        });
-        soaking.collect()
+        let (soak, may_store) = (self.soak(), self.knowledge.may_store_soaks);
+        let (length, begun) = (soak.as_secs_f64(), waves.done + self.count(Stage::PLACED));
+        let later = |at: Timestamp, time| at.checked_add(time).unwrap_or(Timestamp::MAX);
+        for (rank, (ended_at, host)) in done.into_iter().enumerate() {
+            let (turn, seconds) = (self.turn(host), self.seconds_soaked(host));
+            let (stored, wave) = (
+                turn.soaked_seconds.unwrap_or(0.0),
+                waves.ends.partition_point(|end| *end <= rank),
+            );
+            let next_store = stored + (UNSTORED_SHARE * length).max(UNSTORED_SECONDS_MIN);
+            if may_store && stored < length && seconds >= next_store.min(length) {
+                waves.unstored.push(host.clone());
+            }
+            let end = later(ended_at.unwrap_or(self.now), soak);
+            // Where nothing can be stored, only the place of a later host shows that an earlier leader has seen the soak end.
+            let is_over =
+                seconds >= length || (!may_store && begun > waves.ends[wave] && end <= self.now);
+            let lacks_check = self.entry.safeguards.check && turn.checked_since < Some(end);
+            if !is_over || lacks_check {
+                let left = SignedDuration::from_secs_f64((length - seconds).max(0.0));
+                let soak = Soak {
+                    wave,
+                    until: later(self.now, left),
+                    check_due: is_over.then_some(end),
+                };
+                waves.soaking.insert(host.clone(), soak);
+            }
+        }
     }
 
     /// Whether the failure of `host` must halt the rollout, however many others are allowed.
@@ -100,9 +139,20 @@ impl Draft<'_> {
 
     /// Why the waves let no further host have a place, if they let none.
     pub(super) fn end_of_wave(&self) -> Option<String> {
+        self.wave_filled_by(self.count(Stage::PLACED))
+    }
+
+    /// Why `host` may not be handed out although it has a place. A longer soak or a late failure can open an earlier wave again.
+    pub(crate) fn earlier_wave(&self, host: &HostName) -> Option<String> {
+        let own = usize::from(HANDED_OUT.contains(&self.turn(host).stage));
+        self.wave_filled_by(self.count(HANDED_OUT) - own)
+    }
+
+    /// What the rollout waits for, if the hosts that are done and this many `others` fill the present wave.
+    fn wave_filled_by(&self, others: usize) -> Option<String> {
         let waves = self.waves();
         let wave = waves.current()?;
-        (waves.done + self.count(Stage::PLACED) >= waves.ends[wave]).then(|| {
+        (waves.done + others >= waves.ends[wave]).then(|| {
             self.wait_for_soak().unwrap_or_else(|| match wave {
                 0 => "the canaries are not back yet".to_owned(),
                 _ => format!("wave {} is not back yet", wave + 1),

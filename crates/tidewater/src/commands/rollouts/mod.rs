@@ -165,21 +165,29 @@ impl RolloutCommand {
 }
 
 /// Starts a rollout. A controller of the previous release knows no safeguards, and so never soaks, as `--soak 0` asks.
-async fn begin(client: &Client, mut request: StartRollout) -> Result<Rollout, ClientError> {
+async fn begin(client: &Client, mut request: StartRollout) -> Result<Rollout> {
     let no_soak = Safeguards {
         soak_seconds: Some(0.0),
         ..Safeguards::default()
     };
-    match client.start_rollout(&request).await {
-        Err(error @ ClientError::Refused { .. })
-            if request.safeguards == no_soak
-                && error.to_string().contains("unknown field `safeguards`") =>
-        {
-            request.safeguards = Safeguards::default();
-            client.start_rollout(&request).await
-        }
-        answer => answer,
+    let answer = client.start_rollout(&request).await;
+    if matches!(&answer, Err(ClientError::Refused { message, .. }) if message.contains("unknown field `safeguards`"))
+    {
+        ensure!(
+            request.safeguards == no_soak,
+            "the leading controller is of the previous release, which has no --waves, --soak, --check, --migrate or \
+             --max-out-per-rack. Leave those out, or upgrade the cluster and run `tidewater upgrade finish`"
+        );
+        request.safeguards = Safeguards::default();
+        return Ok(client.start_rollout(&request).await?);
     }
+    let rollout = answer?;
+    if rollout.safeguards.soak_seconds.is_none() && rollout.options.canary > 0 {
+        remark(format_args!(
+            "the leading controller is of the previous release, so the canary does not soak"
+        ));
+    }
+    Ok(rollout)
 }
 
 /// The shell that runs an operator's `command` for one host of the rollout `id`.

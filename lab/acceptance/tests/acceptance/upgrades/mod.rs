@@ -7,6 +7,7 @@ mod going_back;
 mod guests;
 mod migrations;
 mod rolling;
+mod rollouts;
 mod stored;
 
 use std::path::PathBuf;
