@@ -2,25 +2,30 @@
 //!
 //! A host counts as down by what its orchestrator was told and has said, whatever `rollout show` claims.
 
+use std::collections::BTreeSet;
+
 use tidewater_rig::{CopyRole, Move};
 
 use super::evacuations::{evacuation_id, has_begun, is_background, was_in_its_standbys_way};
 use super::verdict::{Breach, Findings};
-use crate::history::{Answer, DiskHistory, Fault, FaultKind, History, NEVER, SECOND, Seen, Span};
-use crate::rollouts::history::{Limits, Patch, RolloutHistory};
+use crate::history::{
+    Answer, DiskHistory, Fault, FaultKind, History, NEVER, RECOVERY, SECOND, Seen, Span, Time,
+};
+use crate::rollouts::ETCD_HOSTS;
+use crate::rollouts::history::{Limits, Patch, Rollout, RolloutHistory};
 
 pub(super) fn check(history: &History, findings: &mut Findings) {
     for rollout in history.rollouts.values() {
         let Some(limits) = rollout.sightings.first().map(|it| it.value.options) else {
             continue;
         };
-        for Seen { span, value: shown } in &rollout.sightings {
+        for seen @ Seen { span, value: shown } in &rollout.sightings {
             let was_reported = |host: &str| {
                 let mut patches = rollout.patches.iter();
                 patches.any(|it| it.host == host && it.span.end < span.end)
             };
             // No patch fails here, and none is skipped. A host of a cancelled rollout may be given back untaken.
-            let is_rightly_failed = |host| may_have_fallen_silent(history, rollout, host, *span);
+            let is_rightly_failed = |host| has_cause_to_fail(history, rollout, host, seen);
             let is_untrue = shown.hosts_in(&["skipped"]).count() > 0
                 || !shown.hosts_in(&["failed"]).all(is_rightly_failed)
                 || (shown.state != "cancelled" && !shown.hosts_in(&["done"]).all(was_reported))
@@ -50,31 +55,46 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
     }
 }
 
-/// Whether a fault can have silenced `host` between its patch and the look at `seen`. Another host's fault cannot, nor can
-/// a clock's jump, or a controller or member of etcd that is killed or paused.
-fn may_have_fallen_silent(
+/// Whether a fault since the patch of `host` explains why the look at `seen` shows it as failed.
+fn has_cause_to_fail(
     history: &History,
     rollout: &RolloutHistory,
     host: &str,
-    seen: Span,
+    seen: &Seen<Rollout>,
 ) -> bool {
-    let is_other_host = |node: &str| {
-        node != host && (rollout.sightings[0].value.hosts.iter()).any(|it| it.name == node)
-    };
-    let can_silence = |fault: &Fault| match (fault.kind, fault.node.as_deref()) {
-        (FaultKind::ClockJump, _) => false,
-        (FaultKind::Kill | FaultKind::Pause, Some(node)) => node == host,
-        (_, node) => !node.is_some_and(is_other_host),
-    };
-    let mut patches = rollout.patches.iter();
+    let turn = seen.value.hosts.iter().find(|it| it.name == host);
+    let error = turn.and_then(|it| it.error.as_deref()).unwrap_or_default();
+    let well = (rollout.sightings.iter())
+        .rfind(|it| it.span.end < seen.span.start && !it.value.shows(host, &["failed"]));
+    let recent = well.map_or(0, |it| {
+        it.span.start.saturating_sub(RECOVERY.as_secs() * SECOND)
+    });
+    let is_host = |node: &str| seen.value.hosts.iter().any(|it| it.name == node);
+    let mut patches = rollout.patches.iter().filter(|it| it.host == host);
     patches.any(|patch| {
-        patch.host == host
-            && history.faults.iter().any(|fault| {
-                patch.span.end < fault.span.end.min(seen.end)
-                    && fault.span.start < seen.end
-                    && can_silence(fault)
-            })
+        history.faults.iter().any(|fault| {
+            patch.span.end.max(recent) < fault.span.end.min(seen.span.end)
+                && fault.span.start < seen.span.end
+                && explains(fault, host, error, is_host)
+        })
     })
+}
+
+/// Whether `fault` can fail `host` with this `error`. A fault of another host or of the control plane cannot, unless that keeps the
+/// leader from hearing this host while it hears others. Nor can a clock's jump.
+fn explains(fault: &Fault, host: &str, error: &str, is_host: impl Fn(&str) -> bool) -> bool {
+    use FaultKind::{ClockJump, Kill, Partition, Pause, SlowReads, SlowSyncs, ThreadStall};
+    let node = fault.node.as_deref();
+    let is_own = node.is_none_or(|it| it == host);
+    let is_neighbour = node.is_some_and(|it| ETCD_HOSTS.contains(&(host, it)));
+    let is_silence = error.contains("stopped reporting");
+    match fault.kind {
+        ClockJump => false,
+        Kill | Pause => is_silence && is_own,
+        Partition | ThreadStall => is_silence && (is_own || !node.is_some_and(is_host)),
+        SlowReads | SlowSyncs => !error.contains("rebooted") && (is_own || is_neighbour),
+        _ => is_own || is_neighbour,
+    }
 }
 
 /// The limit that was passed by handing out the host of `patch`, if one was.
@@ -103,10 +123,30 @@ fn broken_limit(
         Some("too many hosts were down")
     } else if taken().count() > limits.canary && back < limits.canary {
         Some("the canaries were not back")
+    } else if is_before_end_of_soak(rollout, limits, now) {
+        Some("the canaries had not soaked")
     } else {
         let members = down().filter(|it| history.registry_hosts.contains(&it.host));
         (members.count() > 1).then_some("two of etcd's three members were down")
     }
+}
+
+/// Whether more hosts had been handed out by `now` than the canaries and those that replace failed ones, although too few
+/// patches had been over for a whole soak.
+fn is_before_end_of_soak(rollout: &RolloutHistory, limits: Limits, now: Time) -> bool {
+    let soak_seconds = rollout.sightings[0].value.safeguards.soak_seconds;
+    let taken = rollout.patches.iter().filter(|it| it.span.start <= now);
+    let has_soaked = |patch: &&Patch| {
+        (now.checked_sub(patch.span.end))
+            .is_some_and(|it| it as f64 >= soak_seconds * SECOND as f64)
+    };
+    let failed = rollout
+        .sightings
+        .iter()
+        .flat_map(|it| it.value.hosts_in(&["failed"]));
+    let hosts = BTreeSet::from_iter(taken.clone().map(|it| &it.host));
+    hosts.len() > limits.canary + BTreeSet::from_iter(failed).len()
+        && taken.filter(has_soaked).count() < limits.canary
 }
 
 /// A view that shows a copy in use on a host which was down.

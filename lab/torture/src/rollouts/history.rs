@@ -35,6 +35,8 @@ pub struct Rollout {
     pub state: String,
     pub reason: Option<String>,
     pub options: Limits,
+    #[serde(default)]
+    pub safeguards: Safeguards,
     pub hosts: Vec<Turn>,
 }
 
@@ -48,6 +50,13 @@ pub struct Limits {
     pub keep_standbys: bool,
 }
 
+/// How a rollout guards against a bad patch.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct Safeguards {
+    /// How long the canaries must stay well.
+    pub soak_seconds: f64,
+}
+
 /// One host of a rollout.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[expect(missing_docs, reason = "the fields are those of the API")]
@@ -55,6 +64,7 @@ pub struct Turn {
     pub name: String,
     pub state: String,
     pub blocked_by: Option<String>,
+    pub error: Option<String>,
 }
 
 impl Rollout {

@@ -21,6 +21,9 @@ use crate::{
 /// How long a rollout may take once faults and other commands have stopped. It needs about a tenth of this.
 const PATIENCE: Duration = Duration::from_secs(300);
 
+/// A soak outlasts most faults, and a jump of a clock is far longer.
+const SOAK_SECONDS: u8 = 4;
+
 /// The hosts whose machines also run a member of etcd.
 pub(crate) const ETCD_HOSTS: [(&str, &str); 3] =
     [("ash", "etcd-0"), ("birch", "etcd-1"), ("cedar", "etcd-2")];
@@ -116,10 +119,11 @@ fn conduct(harness: &Harness, mut random: Rng) {
         let line = match (running, random.u16(..600)) {
             (None, 0..100) => "rebalance".to_owned(),
             (None, 100..300) => format!(
-                "rollout start --no-reboot --all --max-out {} --max-down {} --canary {} {} {}",
+                "rollout start --no-reboot --all --max-out {} --max-down {} --canary {} --soak {}s {} {}",
                 random.u8(1..=3),
                 random.u8(1..=2),
                 random.u8(..=2),
+                [0, SOAK_SECONDS, SOAK_SECONDS][random.usize(..3)],
                 ["", "--keep-standbys"][random.usize(..2)],
                 ["", "", "--return"][random.usize(..3)],
             ),

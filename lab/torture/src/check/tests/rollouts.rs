@@ -14,8 +14,9 @@ impl Scenario {
     /// Records a rollout in which ash, birch and cedar have these `states`.
     fn show_rollout(&mut self, max_down: usize, canary: usize, states: [&str; 3]) {
         let hosts = ["ash", "birch", "cedar"].iter().zip(states);
-        let hosts =
-            Vec::from_iter(hosts.map(|(name, state)| json!({"name": name, "state": state})));
+        let hosts = Vec::from_iter(hosts.map(
+            |(name, state)| json!({"name": name, "state": state, "error": "it stopped reporting"}),
+        ));
         let options =
             json!({"max_out": 2, "max_down": max_down, "canary": canary, "keep_standbys": false});
         let shown = json!({"id": "r", "state": "running", "options": options, "hosts": hosts});
@@ -86,6 +87,48 @@ fn a_host_fails_only_by_a_fault_of_its_own_after_its_patch() {
     assert_eq!(failed("ash", ash, false), [RolloutFaked]);
     assert_eq!(failed("birch", ash, true), [RolloutFaked]);
     assert_eq!(failed("birch", birch, true), [RolloutFaked]);
+}
+
+#[test]
+fn a_failure_is_excused_only_by_a_fault_that_explains_its_error() {
+    let failed = |kind, node: &str, error: &str| {
+        breaches(|scenario| {
+            scenario.show_rollout(1, 0, ["waiting"; 3]);
+            scenario.take("ash");
+            scenario.give_back();
+            scenario.fault(kind);
+            scenario.history.faults[0].node = Some(node.into());
+            scenario.show_rollout(1, 0, ["failed", "waiting", "waiting"]);
+            scenario.rollout().sightings[1].value.hosts[0].error = Some(error.into());
+        })
+    };
+    let (silent, rebooted) = ("it stopped reporting", "it rebooted again");
+    assert_eq!(failed(FaultKind::Reboot, "etcd-0", rebooted), []);
+    assert_eq!(failed(FaultKind::Partition, "controller-0", silent), []);
+    assert_eq!(failed(FaultKind::Kill, "ash", rebooted), [RolloutFaked]);
+    assert_eq!(failed(FaultKind::Reboot, "etcd-1", silent), [RolloutFaked]);
+    assert_eq!(
+        failed(FaultKind::RegistryPowerCut, "controller-0", silent),
+        [RolloutFaked]
+    );
+}
+
+#[test]
+fn no_host_follows_a_canary_before_its_soak_has_ended() {
+    let followed = |soak_seconds| {
+        breaches(|scenario| {
+            scenario.show_rollout(1, 1, ["waiting"; 3]);
+            scenario.rollout().sightings[0]
+                .value
+                .safeguards
+                .soak_seconds = soak_seconds;
+            scenario.take("birch");
+            scenario.give_back();
+            scenario.take("cedar");
+        })
+    };
+    assert_eq!(followed(0.0), []);
+    assert_eq!(followed(60.0), [RolloutLimit]);
 }
 
 #[test]
