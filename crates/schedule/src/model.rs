@@ -251,18 +251,13 @@ impl Flow {
                 ];
                 (path, data_bytes * -(-share).ln_1p() / share, 1.0)
             }
-            way => {
-                let sent_share = if way == Way::Changes {
-                    CHANGED_SHARE
-                } else {
-                    0.0
-                };
-                (
-                    [Some(3 * from + 2), Some(3 * to + 2), None, None],
-                    data_bytes,
-                    sent_share,
-                )
+            // The moves of a rollout keep no record of changes, so both hosts read.
+            Way::Changes => {
+                let path = [Some(3 * from + 2), Some(3 * to + 2), None, None];
+                (path, data_bytes, CHANGED_SHARE)
             }
+            // An audit reads only the standby.
+            Way::Handover => ([Some(3 * to + 2), None, None, None], data_bytes, 0.0),
         };
         Some(Self {
             slot,
