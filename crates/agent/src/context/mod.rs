@@ -139,7 +139,7 @@ impl Context {
             examinations: Mutex::default(),
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
             cpu: Arc::new(CpuShare::new(config.compression_cpus)),
-            downlink: Downlink::new(config.uplink),
+            downlink: Downlink::new(config.uplink, Instant::now()),
             moves: Arc::default(),
             arrivals: Arrivals::new(config.uplink),
             handoff_turns: HandoffTurns::default(),

@@ -5,6 +5,7 @@
 //! reads the other streams more slowly, and TCP's flow control passes that on to their senders. They
 //! leave the standbys' whole share free while a standby is late, and what standbys use for a while after.
 //!
+//! The lag that a standby has after its host's restart is not the moves' doing, so it first gets a moment to catch up.
 //! Nothing is delayed at other times, because a host is told only what its link can send, and it may
 //! be able to receive more. The constants are judgements.
 
@@ -35,6 +36,7 @@ const PAUSE_MAX: Duration = Duration::from_millis(500);
 #[derive(Debug)]
 pub struct Downlink {
     bytes_per_second: Option<u64>,
+    started_at: Instant,
     reservation: Mutex<Option<Reservation>>,
 }
 
@@ -53,17 +55,19 @@ struct Reservation {
 }
 
 impl Downlink {
-    /// Describes a link of the given rate. Without a rate, no stream is ever delayed.
-    pub fn new(bytes_per_second: Option<u64>) -> Self {
+    /// Describes the link of an agent that starts `now`. Without a rate, no stream is ever delayed.
+    pub fn new(bytes_per_second: Option<u64>, now: Instant) -> Self {
         Self {
             bytes_per_second,
+            started_at: now,
             reservation: Mutex::default(),
         }
     }
 
     /// Takes in the lag of one of this host's standbys.
     pub fn observe_lag(&self, seconds: f64, now: Instant) {
-        if seconds > LATE_SECONDS && self.bytes_per_second.is_some() {
+        let has_had_time = now >= self.started_at + RECENT;
+        if seconds > LATE_SECONDS && has_had_time && self.bytes_per_second.is_some() {
             let new = || Reservation {
                 late_at: now,
                 standby_heard_at: now,
@@ -124,8 +128,8 @@ mod tests {
     /// Meanwhile a standby receives `standby_percent` of the link. It was late at the start, or `is_late`
     /// throughout.
     fn moves_share(senders: &[&str], standby_percent: u64, is_late: bool) -> f64 {
-        let link = Downlink::new(Some(RATE));
-        let start = Instant::now() + RECENT;
+        let link = Downlink::new(Some(RATE), Instant::now());
+        let start = Instant::now() + 2 * RECENT;
         link.observe_lag(2.0, start - RECENT);
         let mut moves = Vec::from_iter(senders.iter().map(|host| (host.parse().unwrap(), start)));
         let owner = "owner".parse().unwrap();
@@ -158,9 +162,19 @@ mod tests {
     }
 
     #[test]
+    fn a_standby_that_is_late_from_a_reboot_slows_no_move_unless_it_stays_late() {
+        let started = Instant::now();
+        let link = Downlink::new(Some(RATE), started);
+        link.observe_lag(900.0, started + RECENT / 2);
+        assert!(!link.is_reserved(started + RECENT));
+        link.observe_lag(901.0, started + RECENT);
+        assert!(link.is_reserved(started + RECENT));
+    }
+
+    #[test]
     fn the_reservation_lasts_only_for_a_while_after_a_standby_was_late() {
-        let link = Downlink::new(Some(RATE));
-        let now = Instant::now();
+        let link = Downlink::new(Some(RATE), Instant::now());
+        let now = Instant::now() + RECENT;
         link.observe_lag(0.3, now);
         assert!(!link.is_reserved(now));
         link.observe_lag(2.0, now);
