@@ -62,6 +62,8 @@ pub(crate) struct Context {
     pub runtime: Handle,
     /// Notify this when something has changed that the controller should be told at once.
     pub report_due: Notify,
+    /// Changes whenever the leader asks for a report, as it does once the host of an excused standby is back.
+    pub is_asked: watch::Sender<()>,
     /// The last figures of the latest moves that have taken a disk from this host, the newest first.
     pub handoffs: Mutex<Vec<(tidewater_ownership::MoveId, tidewater_ownership::MoveStats)>>,
     /// When a controller last accepted a report.
@@ -159,6 +161,7 @@ impl Context {
             incarnation: fastrand::u64(..),
             runtime: Handle::current(),
             report_due: Notify::new(),
+            is_asked: watch::Sender::new(()),
             handoffs: Mutex::default(),
             reported_at: None.into(),
             lost_revocations: Mutex::default(),

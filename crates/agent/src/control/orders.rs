@@ -124,6 +124,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     *host.attached.lock() = attached;
     let is_asked = !examinations.is_empty();
     *context.examinations.lock() = examinations;
+    context.is_asked.send_if_modified(|()| wants_report);
     // `disk attach` waits for this host to report the attachment's number.
     if wants_report || is_asked || host.attachment_numbers() != numbers_before {
         context.report_due.notify_one();

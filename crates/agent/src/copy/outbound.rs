@@ -211,10 +211,10 @@ impl Streams {
             }
             // `select_all` panics on an empty list, so it is built only if this branch is polled.
             _ = async { select_all(statuses).await }, if has_streams => {
-                // An evacuation is waiting for a move, or for a standby's replacement to catch up.
-                let is_rehoming = (self.copy.record_cache.record())
-                    .is_some_and(|record| record.standby_locations().count() > 1);
-                if is_rehoming || self.copy.status.borrow().outgoing_move.is_some() {
+                // An evacuation is waiting for a move or for a standby's replacement to catch up, or a rollout for a standby.
+                let is_awaited = (self.copy.record_cache.record())
+                    .is_some_and(|it| it.standby_locations().count() > 1 || it.has_excused_standby());
+                if is_awaited || self.copy.status.borrow().outgoing_move.is_some() {
                     self.copy.context.report_due.notify_one();
                 }
                 // The sync standby may be back, which lets the other streams start.
@@ -375,7 +375,8 @@ impl Sender {
         let mut backoff = Backoff::up_to(RETRY_MAX);
         while !self.stop.is_cancelled() {
             let started = Instant::now();
-            let result = self.send().await;
+            let asked = self.copy.context.is_asked.subscribe();
+            let result = self.send(asked.clone()).await;
             if started.elapsed() > RETRY_MAX {
                 backoff = Backoff::up_to(RETRY_MAX);
             }
@@ -389,7 +390,22 @@ impl Sender {
                     self.stop.run_until_cancelled(raised).await;
                 }
             }
-            self.stop.run_until_cancelled(backoff.pause()).await;
+            tokio::select! {
+                _ = self.stop.run_until_cancelled(backoff.pause()) => {}
+                () = self.host_may_be_back(asked) => {}
+            }
+        }
+    }
+
+    /// Ends when the leader has `asked` for a report, if the replica's host is down for a patch. A try that began while
+    /// that host was off would wait for TCP to repeat it, and the rollout with it.
+    async fn host_may_be_back(&self, mut asked: watch::Receiver<()>) {
+        let record = self.copy.record_cache.record();
+        if !record.is_some_and(|it| {
+            it.has_excused_standby() && it.role(self.to.copy) == Some(Role::Standby)
+        }) || asked.changed().await.is_err()
+        {
+            std::future::pending().await
         }
     }
 
@@ -428,7 +444,7 @@ impl Sender {
     }
 
     /// Connects to the replica, and runs one stream on another thread until that stream ends.
-    async fn send(&self) -> Result<(), Error> {
+    async fn send(&self, asked: watch::Receiver<()>) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
         let checked = self
             .stop
@@ -448,12 +464,11 @@ impl Sender {
             },
         };
         let hello = copy.hello(to, request);
-        let Some(dialled) = self
-            .stop
-            .run_until_cancelled(dial_for_version(&copy.context, to, &hello))
-            .await
-        else {
-            return Ok(());
+        let dialled = tokio::select! {
+            biased;
+            () = self.stop.cancelled() => return Ok(()),
+            dialled = dial_for_version(&copy.context, to, &hello) => dialled,
+            () = self.host_may_be_back(asked) => return Ok(()),
         };
         let (connection, version) = match dialled.map_err(std::io::Error::other)? {
             (connection, PeerResponse::Mirror, version) => (connection, version),

@@ -10,7 +10,7 @@ use tidewater_cluster::fleet::{Inspection, Seconds, UP_SECONDS};
 use tidewater_cluster::store::rollouts::Stage;
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
-use tidewater_policy::rollout::are_witnesses_heard;
+use tidewater_policy::rollout::{are_witnesses_heard, owners_of_standbys};
 use tidewater_registry::Revision;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -53,8 +53,16 @@ fn due(cluster: &Cluster) -> Vec<(HostName, Revision)> {
     let hosts = rollouts.active().flat_map(|it| it.hosts_in(Stage::PLACED));
     let awaited = hosts.filter_map(|host| Some((host.clone(), rollouts.awaited_report(host)?)));
     let is_due = |(host, turn): &(HostName, Revision)| {
-        (cluster.fleet.inspections.get(host))
-            .is_none_or(|it| it.turn != *turn || cluster.now - it.ended >= INTERVAL_SECONDS)
+        let has_restarted = |since| {
+            cluster
+                .host_status(host)
+                .is_some_and(|it| it.up_since > since)
+        };
+        (cluster.fleet.inspections.get(host)).is_none_or(|it| {
+            it.turn != *turn
+                || cluster.now - it.ended >= INTERVAL_SECONDS
+                || has_restarted(it.ended)
+        })
     };
     awaited.filter(is_due).collect()
 }
@@ -76,7 +84,8 @@ async fn inspect(controller: &Controller, host: &HostName, turn: Revision) {
         ),
         None => false,
     };
-    let fleet = &mut controller.state.write().fleet;
+    let mut state = controller.state.write();
+    let fleet = &mut state.fleet;
     let earlier = fleet
         .inspections
         .get(host)
@@ -94,7 +103,21 @@ async fn inspect(controller: &Controller, host: &HostName, turn: Revision) {
         ended: fleet.now(),
     };
     fleet.inspections.insert(host.clone(), inspection);
+    drop(state);
     controller.rollouts.news.notify_one();
+    if is_port_open && !earlier.is_some_and(|it| it.is_port_open) {
+        // Those owners then also try their standbys again at once.
+        let owners = controller.read(|cluster| {
+            let turn = cluster.catalog.rollouts.turn_of(host);
+            let is_patched = turn.is_some_and(|it| it.stage == Stage::Patched);
+            BTreeSet::from_iter(
+                owners_of_standbys(cluster, host)
+                    .filter(|_| is_patched)
+                    .cloned(),
+            )
+        });
+        controller.ask_for_reports(&owners);
+    }
 }
 
 /// Renews the evidence about `host`, if it has failed in the rollout `id`. Such a host is called done by a request

@@ -187,10 +187,17 @@ fn idle_standbys(cluster: &Cluster, host: &HostName, since: Seconds) -> usize {
         .count()
 }
 
+/// The hosts whose disks have standbys on `host`.
+pub fn owners_of_standbys<'a>(
+    cluster: &'a Cluster,
+    host: &'a HostName,
+) -> impl Iterator<Item = &'a HostName> {
+    standbys_on(cluster, host).map(|(record, _)| &record.owner.host)
+}
+
 /// Whether all who can tell if `host` is back have been heard `since` then, apart from those that are known to fail.
 pub fn are_witnesses_heard(cluster: &Cluster, host: &HostName, since: Seconds) -> bool {
-    let owners = standbys_on(cluster, host).map(|(record, _)| &record.owner.host);
-    (owners.chain([host]))
+    (owners_of_standbys(cluster, host).chain([host]))
         .all(|it| cluster.is_known_down(it) || cluster.has_reported_since(it, since))
         && cluster
             .libvirt(host)

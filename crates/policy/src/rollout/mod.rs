@@ -28,7 +28,7 @@ pub mod update;
 mod view;
 
 pub(crate) use self::alerts::{announce, check_rollouts, is_hindered};
-pub use self::facts::{are_witnesses_heard, draft, facts};
+pub use self::facts::{are_witnesses_heard, draft, facts, owners_of_standbys};
 pub use self::machine::{Draft, TURNS_PER_STEP_MAX};
 pub use self::migrations::due_migrations;
 pub use self::outlook::outlook;
