@@ -27,7 +27,7 @@ pub struct Layout {
     pub(crate) crossings: Vec<[Senders; 2]>,
     /// The berths that have changed, each with its former value.
     undo: Vec<(Slot, Option<usize>)>,
-    go_home: bool,
+    pub(crate) go_home: bool,
 }
 
 /// What concerns one host.

@@ -251,9 +251,15 @@ impl Flow {
                 ];
                 (path, data_bytes * -(-share).ln_1p() / share, 1.0)
             }
-            // The moves of a rollout keep no record of changes, so both hosts read.
+            // Both hosts read, unless a record of changes was kept for the way home.
             Way::Changes => {
-                let path = [Some(3 * from + 2), Some(3 * to + 2), None, None];
+                let has_record = layout.go_home && to == layout.place(slot).home;
+                let path = [
+                    Some(3 * to + 2),
+                    (!has_record).then_some(3 * from + 2),
+                    None,
+                    None,
+                ];
                 (path, data_bytes, CHANGED_SHARE)
             }
             // An audit reads only the standby.
