@@ -1,7 +1,9 @@
 //! Holds what was seen of a rollout from outside against the rules of its fleet.
 //!
 //! The file systems enforce the hosts' capacities. Everything else is judged from `disk list`, which is polled, from
-//! `move list` at the end, and from the times of the reboots. Nothing rests on what the rollout says of itself.
+//! `move list` at the end, and from the times of the reboots. The rollout's own word decides only one thing. As a last
+//! resort, small VMs may leave a host that still waits, so that a large one fits there. That host counts against the limit from
+//! then on, but it takes VMs until the rollout says that its turn has begun.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
@@ -39,6 +41,8 @@ pub(super) struct Audit<'a> {
     reboots: &'a [Range<Instant>],
     /// When each host was out for certain.
     outs: Vec<Range<Instant>>,
+    /// The part of that in which it must take no VM.
+    closures: Vec<Range<Instant>>,
 }
 
 fn is_within(inner: &Range<Instant>, outer: &Range<Instant>) -> bool {
@@ -98,11 +102,12 @@ impl Sample {
 }
 
 impl<'a> Audit<'a> {
-    /// The first of `samples` must be from before the rollout, and the last from after it.
+    /// The first of `samples` must be from before the rollout, and the last from after it. Each host's turn began at `closed_at`.
     pub(super) fn new(
         fleet: &'a Description,
         samples: &'a [Sample],
         reboots: &'a [Range<Instant>],
+        closed_at: impl Iterator<Item = Instant>,
     ) -> Self {
         let mut outs = reboots.to_vec();
         for pair in samples.windows(2) {
@@ -117,19 +122,39 @@ impl<'a> Audit<'a> {
                 }
             }
         }
+        let closures = (outs.iter().zip(reboots).zip(closed_at))
+            .map(|((out, reboot), at)| at.clamp(out.start, reboot.start)..out.end);
         Self {
             fleet,
             links: fleet.links(),
             samples,
             reboots,
+            closures: closures.collect(),
             outs,
         }
+    }
+
+    /// How many hosts were being given a VM after one had left them, and before their turns.
+    pub(super) fn last_resorts(&self) -> usize {
+        let early = self.samples.iter().flat_map(|sample| {
+            let hosts = sample.vms.iter().flatten().filter_map(|it| it.incoming);
+            hosts.filter(|host| {
+                is_within(
+                    &sample.asked,
+                    &(self.outs[*host].start..self.closures[*host].start),
+                )
+            })
+        });
+        BTreeSet::from_iter(early).len()
     }
 
     /// Every broken rule, in words. With `--return`, disks leave hosts that are not out, and must end at home.
     pub(super) fn breaches(&self, moves: &[Move], go_home: bool) -> BTreeSet<String> {
         let mut found = BTreeSet::new();
-        let outs = if go_home { self.reboots } else { &self.outs };
+        let (outs, closures) = match go_home {
+            true => (self.reboots, self.reboots),
+            false => (&*self.outs, &*self.closures),
+        };
         let together = outs.iter().map(|one| {
             outs.iter()
                 .filter(|other| other.contains(&one.start))
@@ -143,7 +168,7 @@ impl<'a> Audit<'a> {
             let mut faults = Vec::from_iter(
                 self.samples
                     .windows(2)
-                    .flat_map(|pair| self.faults(index, pair, outs)),
+                    .flat_map(|pair| self.faults(index, pair, closures)),
             );
             let routes = BTreeSet::from_iter(disks_of(vm).map(|(disk, _)| route(moves, &disk)));
             faults.extend(
@@ -169,7 +194,7 @@ impl<'a> Audit<'a> {
         found
     }
 
-    /// What is wrong with a VM in the second of a `pair` of samples.
+    /// What is wrong with a VM in the second of a `pair` of samples. No host may take it during its time in `outs`.
     fn faults(&self, vm: usize, pair: &[Sample], outs: &[Range<Instant>]) -> Vec<String> {
         let (sample, racks, mut faults) = (&pair[1], &self.links.racks, Vec::new());
         let name = |host: usize| &self.fleet.hosts[host].name;
@@ -237,4 +262,51 @@ pub(super) fn handoffs_per_vm(fleet: &Description, moves: &[Move]) -> f64 {
         .map(|(disk, _)| route(moves, &disk).len())
         .sum::<usize>() as f64
         / fleet.vms.len() as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use serde_json::json;
+
+    use super::*;
+
+    /// The breaches and the last resorts if `small` leaves `a` at 1 s, `large` is sent there at 3 s, and its turn begins at `turn_at`.
+    fn judged(turn_at: u64) -> (BTreeSet<String>, usize) {
+        let host = |name| json!({"name": name, "rack": "r", "link_mbit": 100, "reboot_s": 1.0, "capacity_mib": 80});
+        let vm = |name, host| json!({"name": name, "host": host, "disks_mib": [1]});
+        let fleet = json!({"name": "two", "max_hosts_out": 2, "racks": [{"name": "r", "uplink_mbit": 100}],
+            "hosts": [host("a"), host("b")], "vms": [vm("small", "a"), vm("large", "b")]});
+        let (fleet, start) = (serde_json::from_value(fleet).unwrap(), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let sample = |seconds, disks: [(usize, Option<usize>); 2]| Sample {
+            asked: at(seconds)..at(seconds),
+            vms: Vec::from(disks.map(|(owner, incoming)| {
+                vec![Sighting {
+                    owner,
+                    incoming,
+                    standby: None,
+                }]
+            })),
+        };
+        let samples = [
+            sample(0, [(0, None), (1, None)]),
+            sample(1, [(0, Some(1)), (1, None)]),
+            sample(2, [(1, None), (1, None)]),
+            sample(3, [(1, None), (1, Some(0))]),
+        ];
+        let reboots = [at(20)..at(21), at(10)..at(11)];
+        let audit = Audit::new(&fleet, &samples, &reboots, [at(turn_at), at(3)].into_iter());
+        (audit.breaches(&[], false), audit.last_resorts())
+    }
+
+    #[test]
+    fn a_host_that_has_sent_a_vm_may_take_one_only_before_its_turn() {
+        assert_eq!(judged(15), (BTreeSet::new(), 1));
+        assert_eq!(
+            judged(1),
+            (["large came to a while that was out".to_owned()].into(), 0)
+        );
+    }
 }

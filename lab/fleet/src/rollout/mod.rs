@@ -6,6 +6,7 @@ mod best;
 mod description;
 mod generate;
 mod modelled;
+mod phases;
 mod run;
 mod site;
 

@@ -16,6 +16,7 @@ use tidewater_transport::Security;
 use super::Order;
 use super::audit::{Audit, Sample, handoffs_per_vm};
 use super::description::{Description, Host, MIB};
+use super::phases;
 use super::site::{Site, disks_of};
 use crate::figures::Figures;
 use crate::guest::{Crowd, Experience, Guest};
@@ -288,9 +289,18 @@ fn judge(
                 .to_string(),
         )?;
     }
+    let turns = phases::turns(
+        fleet,
+        &record.rollout,
+        &site.cluster.cli().json::<Vec<Value>>(&["move", "list"])?,
+    )?;
+    // The rollout began after its command, so each of these is a little early.
+    let closed_at = turns
+        .iter()
+        .map(|it| record.during.start + Duration::from_secs_f64(it.out.max(0.0)));
     let (ended, audit) = (
         record.during.end,
-        Audit::new(fleet, &record.samples, &record.reboots),
+        Audit::new(fleet, &record.samples, &record.reboots, closed_at),
     );
     let seconds = (ended - record.during.start).as_secs_f64();
     let mib = record.rollout["bytes_sent"]
@@ -363,6 +373,13 @@ fn judge(
         .max()
         .unwrap_or_default();
     figures.note("a guest's longest wait, ms", stall.as_secs_f64() * 1000.0);
+    if !options.order.go_home {
+        figures.at_most(
+            "hosts that sent and took VMs before their turns",
+            audit.last_resorts() as f64,
+            0.0,
+        );
+    }
     audit
         .breaches(&moves, options.order.go_home)
         .iter()
@@ -371,5 +388,6 @@ fn judge(
     if errors > 0 {
         figures.breach(&format!("guests met {errors} errors"));
     }
+    phases::print(fleet, &turns, seconds);
     Ok(())
 }
