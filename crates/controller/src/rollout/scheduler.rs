@@ -25,6 +25,8 @@ const REST_PER_WORK_UNCHANGED: u32 = 20;
 const PATIENCE_SECONDS_MIN: f64 = 5.0;
 /// It is given as long as it has been copying, up to this.
 const PATIENCE_SECONDS_MAX: f64 = 300.0;
+/// A move that has sent nothing to a host with too little room loses nothing by going elsewhere. This outlasts a late report.
+const NO_ROOM_PATIENCE_SECONDS: f64 = 0.5;
 /// For how long its group then stays away from that host. It is a judgement.
 const SHUNNING: Duration = Duration::from_secs(30);
 /// For how long a host that has fallen silent is expected back. It is a judgement.
@@ -333,8 +335,11 @@ impl Scheduler {
             let link = survey.fleet.hosts[group.places[0].host].bytes_per_second;
             for (place, copies) in group.places.iter_mut().enumerate() {
                 let is_overdue = |it: &mut pure::Transfer| {
-                    let spent = copies.data_bytes * (1.0 - it.share_left) / link;
-                    let patience = spent.clamp(PATIENCE_SECONDS_MIN, PATIENCE_SECONDS_MAX);
+                    let (to, spent) = (
+                        &survey.fleet.hosts[it.to],
+                        copies.data_bytes * (1.0 - it.share_left) / link,
+                    );
+                    let patience = patience_seconds(spent, to.room_bytes + to.freeing_bytes);
                     it.to != copies.host
                         && (facts.has_failed || since.elapsed().as_secs_f64() >= patience)
                 };
@@ -361,6 +366,14 @@ impl Scheduler {
             }
         }
         given_up
+    }
+}
+
+/// For how long a move may be hindered, if it has copied for `seconds_spent` and its destination will have `room_bytes` beside it.
+fn patience_seconds(seconds_spent: f64, room_bytes: i64) -> f64 {
+    match seconds_spent == 0.0 && room_bytes < 0 {
+        true => NO_ROOM_PATIENCE_SECONDS,
+        false => seconds_spent.clamp(PATIENCE_SECONDS_MIN, PATIENCE_SECONDS_MAX),
     }
 }
 
@@ -416,4 +429,16 @@ fn wishes(survey: &Survey, fleet: &Fleet, moves: &[Move]) -> Vec<Wish> {
         }
     });
     wishes.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_move_that_has_neither_begun_nor_room_is_given_up_at_once() {
+        assert_eq!(patience_seconds(0.0, -1), NO_ROOM_PATIENCE_SECONDS);
+        assert_eq!(patience_seconds(0.0, 0), PATIENCE_SECONDS_MIN);
+        assert_eq!(patience_seconds(60.0, -1), 60.0);
+    }
 }
