@@ -126,6 +126,59 @@ async fn a_waiting_disk_is_marked_and_its_alert_gives_the_command() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flood_of_one_kind_of_alert_takes_four_rows_and_hides_no_other() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        for disk in ["a", "b", "c", "d", "e"] {
+            cluster.create(disk, "ash").await;
+            cluster.protect(disk, Some("birch"), false).await;
+        }
+        cluster.agent("birch").stop().await;
+        cluster.agent("ash").reboot().await;
+        cluster.agent("ash").start();
+
+        let browser = watch(&cluster).await;
+        browser.see("#alerts", "host down").await;
+        let rows = "[...document.querySelectorAll('#alerts tr')].map((it) => it.textContent)
+            .filter((it) => it.startsWith('disk waiting'))";
+        let rows = until(async || {
+            let rows = browser.evaluate(rows).await;
+            let last = rows.as_array()?.last()?.as_str()?;
+            (last.contains("And 2 more, which tidewater alerts lists")).then_some(rows)
+        });
+        assert_eq!(rows.await.as_array().unwrap().len(), 4);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_page_of_a_host_says_that_it_is_being_patched_and_that_its_patch_has_failed() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let (client, host) = (&cluster.client, name("ash"));
+        let id = crate::rollouts::start(&cluster, &["ash"], RolloutOptions::default()).await;
+        let take = TakeHost {
+            worker: "test".into(),
+            from: None,
+        };
+        until(async || client.take_host(&id, &host, &take).await.ok()).await;
+        let browser = watch(&cluster).await;
+        browser.click("#hosts a[href$=ash]").await;
+        let page = browser.see("#host", &format!("rollout {id}")).await;
+        assert!(page.contains("patch"), "{page}");
+
+        let failed = FinishHost {
+            failure: Some("dpkg was interrupted".into()),
+            worker: None,
+        };
+        client.finish_host(&id, &host, &failed).await.unwrap();
+        browser.see("#alerts", "dpkg was interrupted").await;
+        browser.see("#host", "has failed").await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn vms_hosts_and_disks_have_pages_that_say_which_guest_may_write() {
     patiently(async {
         let cluster = Cluster::start(Kind::Embedded).await;

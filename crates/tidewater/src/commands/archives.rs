@@ -98,6 +98,7 @@ pub(crate) struct Pushes {
     /// All the disks of this VM, at one instant
     #[arg(long)]
     vm: Option<String>,
+    // It selects what to back up, so there is no gain to measure.
     /// Every VM, and every disk that belongs to none
     #[arg(long)]
     all: bool,
@@ -115,6 +116,7 @@ pub(crate) struct Serve {
         conflicts_with = "all"
     )]
     vms: Vec<String>,
+    // It selects what to back up, so there is no gain to measure.
     /// Back up every VM, and every disk that belongs to none
     #[arg(long)]
     all: bool,

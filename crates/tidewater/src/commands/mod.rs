@@ -78,6 +78,7 @@ pub(crate) enum OperatorCommand {
     Upgrade(upgrades::UpgradeCommand),
     /// List the alerts that are firing now
     Alerts {
+        // Off by default, because a silent fleet has 40,000 of those. Turn it on to find the disks behind that alert.
         /// Also list each host and standby for which a `hosts_silent` stands
         #[arg(long)]
         all: bool,

@@ -231,6 +231,13 @@ fn the_dashboard_command_lets_a_browser_look_through_any_controller_and_change_n
                 assert!(with_key(wrong, "GET", path).is_err(), "{path}");
             }
         }
+
+        cluster.node("controller-0").kill();
+        let mut reload = Command::new("curl");
+        let page = reload.args(["-sSi", "--noproxy", "*", printed]).run()?;
+        for part in ["text/html", "No controller answers", "http-equiv=refresh"] {
+            assert!(page.contains(part), "{page}");
+        }
         Ok(())
     })
 }
