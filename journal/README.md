@@ -176,6 +176,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [barred-names](barred-names.md) | revoking a name without a date, and why not by etcd's users |
 | [reused-names](reused-names.md) | keeping a guest's certificate from the next disk of its name |
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
+| [threat-model](threat-model.md) | what a stolen key or a captured host can still do, and the bounds on input |
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |
 | [rare-failures](rare-failures.md) | why whole runs of the suite failed, and what found the causes |
