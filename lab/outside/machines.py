@@ -171,6 +171,20 @@ def old_mark(name):
     "The control of `new_mark`."
     new_mark(name, 5)
 
+def lost_reply(_):
+    "A plain `virsh migrate` loses its last reply, so libvirt runs the guest on both hosts. It needs a site of its own, since that may repeat a file's number."
+    source = WEB.home(); target = other(source); time.sleep(5)
+    def state(host): return shell(host, 'virsh domstate web || true')
+    shell(source, f'systemd-run virsh migrate --live --p2p --persistent --undefinesource --bandwidth 2 web qemu+ssh://{target}/system')
+    await_('the migration', lambda: 'Memory processed' in shell(source, 'virsh domjobinfo web'))
+    shell(target, 'systemctl kill --kill-whom=main --signal=STOP libvirtd'); shell(source, 'virsh migrate-setspeed web 10000')
+    await_('the last step', lambda: state(source) == 'paused'); time.sleep(1)
+    ssh = shell(source, 'pgrep --parent $(systemctl show --value -p MainPID libvirtd) -x ssh'); shell(source, f'kill -STOP {ssh}')
+    shell(target, 'systemctl kill --kill-whom=main --signal=CONT libvirtd'); has_run = eventually(lambda: state(target) == 'running', 15)
+    shell(source, f'kill -KILL {ssh}'); await_('the source to go on', lambda: state(source) != 'paused')
+    judge_if(has_run, 220, eventually(lambda: len(WEB.hosts()) == 1, 10), 'the guest runs on both hosts')
+    judge(89, eventually(WEB.is_settled, PATIENCE) and WEB.writes(), lambda: f'web is on {WEB.hosts("")}: {must("vm show web")}')
+
 def second_start(_):
     host, boots = WEB.home(), WEB.boots()
     second = other(host)
@@ -271,4 +285,4 @@ def clean():
     if kept := os.environ.get('KEEP_LOGS'): sp.run(['cp', '-rT', LOGS, kept])
     site.kill(); site.wait()
 
-play([early_kill, no_early_kill, migration, new_mark, old_mark, second_start, saved_memory, failover, stranger, adoption, refused_adoption], clean)
+play([early_kill, no_early_kill, migration, new_mark, old_mark, lost_reply, second_start, saved_memory, failover, stranger, adoption, refused_adoption], clean)

@@ -7,7 +7,8 @@ HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parent.parent
 PROMISES = {int(number): text for number, text in re.findall(r'^- \*+P(\d+)\*+ (.*)$', (PROJECT / 'docs/promises.md').read_text(), re.M)}
 PROMISES = dict(sorted(PROMISES.items()))
-assert set(range(1, 226)) <= set(PROMISES), 'a promise is missing from docs/promises.md'  # Later ones are numbered in tens, by subject.
+GIVEN = {*range(1, 226), *range(240, 244), *range(260, 265)}  # Later ones are numbered in tens, by subject.
+assert GIVEN <= set(PROMISES), f'docs/promises.md has lost the promises {sorted(GIVEN - set(PROMISES))}'
 # The promises that each claim of the drills tests.
 CLAIMS = {'FlushedWriteSurvives': [1, 2, 6], 'AcknowledgedWriteIsVisible': [3], 'OnlyWrittenDataIsRead': [5, 12], 'OnlyTheOwnerWrites': [11], 'EpochsOnlyRise': [14],
           'StaleCopyIsAPoint': [16], 'MovesAreHonest': [17, 20], 'GuestsOnlyPause': [26], 'SafeHostCanBePoweredOff': [30], 'PreparationMovesNothing': [31],
@@ -15,11 +16,14 @@ CLAIMS = {'FlushedWriteSurvives': [1, 2, 6], 'AcknowledgedWriteIsVisible': [3], 
           'ClusterRecovers': [42, 78], 'SyncStandbyCanBePromoted': [46], 'VmPointIsCommon': [47], 'FailoverTakesWholeVms': [48], 'CopiesAreEqual': [53],
           'FencedGuestCannotWrite': [58], 'TemplateCopyIsAnInstant': [63], 'BackupIsAnInstant': [70, 104], 'BitmapMarksEveryChange': [71], 'ProgramsBehave': [86]}
 DRILLS = 'moves promotions failovers fences evacuations vm-evacuations standbys vm-standbys old-devices'.split()
-LIBVIRT_STORIES = dict(migrations='migration new_mark second_start saved_memory failover', adoptions='adoption refused_adoption stranger')
+LIBVIRT_STORIES = dict(migrations='migration new_mark second_start saved_memory failover', adoptions='adoption refused_adoption stranger', replies='lost_reply')
 # The promises that each scenario of lab/openstack tests, by the beginning of its name. None tests P202 or P203.
 SCENARIOS = {'Short.test_a_guest': [195, 199], 'Short.test_a_nova': [206], 'Servers.': [195], 'Kills': [196], 'Kills.test_the_sources_nova': [197],
              'Kills.test_cinders_api_and_the_new_qemu': [197], 'Evacuations.': [198], 'Draining.': [199], 'Draining.test_a_host_that_an_operator': [200],
-             'Draining.test_one_rollout': [201], 'Volumes.test_growth': [204], 'Volumes.test_a_type': [205], 'Volumes.test_what_is_not': [205], 'Tempest.': [207]}
+             'Draining.test_one_rollout': [201], 'Arrivals.': [225], 'Volumes.test_growth': [204], 'Volumes.test_a_type': [205], 'Volumes.test_what_is_not': [205], 'Tempest.': [207]}
+# One scenario for each of those promises but P207, which needs all of Tempest.
+SAMPLE = '''Short Volumes.test_growth_copies_and_a_rebuild Volumes.test_a_type_sets_the_standby_and_the_limits Evacuations.test_after_a_failover Kills.test_the_sources_nova
+Arrivals.test_a_host_must_stay_on_while_a_server_is_on_its_way_to_it Draining.test_a_host_that_an_operator_has_disabled_is_left_alone Draining.test_one_rollout_reboots_every_host'''.split()
 # The promises that only the stories of their own defects test.
 STORIES = {'mirror/long_read_errors_cost_the_last_point.py restarted': 213, 'mirror/uncompared_standby_expires.py': 214,
            'audit/core/relocation_fails_at_each_step.py dead': 216, 'audit/core/relocation_fails_at_each_step.py hang': 216,
@@ -35,14 +39,16 @@ def jobs():
     "The part, the name, the seconds and the command of each cluster. The longest come first."
     def scaled(seconds): return round(seconds * OPTIONS.scale)
     yield 'openstack', 'openstack', 7200, [PROJECT / 'scripts/test-openstack', '--all']
+    yield 'openstack-sample', 'openstack-sample', 1800, [PROJECT / 'scripts/test-openstack', *SAMPLE]
     yield 'trials', 'trial-fleet', scaled(180), python(HERE / 'trials/fleet.py', OPTIONS.seed, scaled(180))
     yield 'trials', 'trial-limping', max(scaled(600), 900), python(HERE / 'trials/limping.py', OPTIONS.seed, scaled(600))  # One pass takes that long.
+    yield 'trials', 'trial-waves', max(scaled(60), 300), python(HERE / 'trials/waves.py', OPTIONS.seed, scaled(60))
     for seed in OPTIONS.seed, OPTIONS.seed + 1:
         yield 'storm', f'storm-{seed}', scaled(150), python(HERE / 'promise_check.py', '--seed', seed, '--seconds', scaled(150), '--keep', OPTIONS.out / f'storm-{seed}')
     for name, stories in LIBVIRT_STORIES.items():
-        yield 'libvirt', f'libvirt-{name}', scaled(120), python(HERE / 'machines.py', OPTIONS.seed, scaled(120), *stories.split())
+        yield 'libvirt', f'libvirt-{name}', scaled(120), python(HERE / 'machines.py', OPTIONS.seed, scaled(120) * (name != 'replies'), *stories.split())
     for trial in sorted(HERE.glob('trials/[a-z]*.py')):
-        if trial.stem not in ('common', 'fleet', 'limping'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
+        if trial.stem not in ('common', 'fleet', 'limping', 'waves'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
     yield 'stories', 'stories', 600, [PROJECT / 'scripts/defects', '--fixed', '--jobs', '1', *STORIES]
     for mode in 'plain', 'vm':
         yield 'strict', f'strict-{mode}', scaled(50), python(PROJECT / 'lab/defects/durability/power_cut_fuzz.py', OPTIONS.seed, scaled(50), 'strict', mode)
@@ -83,6 +89,7 @@ def from_stories(text):
             if result == 'pass' or 'DEFECT' in said: yield number, 1, None if result == 'pass' else f'{story}: {said}'
 
 READERS = dict(stories=from_stories, storm=from_table, libvirt=from_table, trials=from_table, strict=from_strict, drills=from_drill, openstack=from_scenarios)
+READERS['openstack-sample'] = from_scenarios
 
 
 def run(job):
@@ -123,7 +130,7 @@ def record(tests, breaches, unfinished):
 
 
 parser = argparse.ArgumentParser(prog='scripts/check-promises', description='Holds running clusters against each promise of docs/promises.md.')
-parser.add_argument('parts', nargs='*', metavar='PART', help=f'{", ".join(READERS)}, or one cluster such as trial-guests or drill-moves; the default is all but openstack')
+parser.add_argument('parts', nargs='*', metavar='PART', help=f'{", ".join(READERS)}, or one cluster such as trial-guests or drill-moves; the default is all but those of openstack')
 parser.add_argument('--seed', type=int, default=1)
 parser.add_argument('--scale', type=float, default=1, help='how many times longer than usual each cluster runs')
 parser.add_argument('--jobs', type=int, default=4, help='how many clusters run at once; each may take 4 GiB of memory')
@@ -131,7 +138,7 @@ parser.add_argument('--out', type=Path, help='where the output of each cluster i
 parser.add_argument('--record', action='store_true', help='add the results to journal/promise-checks.md')
 parser.add_argument('--commit', default=git('describe --always --dirty --abbrev=8 --exclude=*'), help='the commit of the binary, if it is not that of this checkout')
 OPTIONS = parser.parse_args()
-OPTIONS.parts = OPTIONS.parts or [part for part in READERS if part != 'openstack']
+OPTIONS.parts = OPTIONS.parts or [part for part in READERS if not part.startswith('openstack')]
 if os.geteuid(): parser.error('power cuts and partitions need root')
 OPTIONS.out = (OPTIONS.out or PROJECT / 'target/promises' / time.strftime('%Y%m%d-%H%M%S')).resolve()
 OPTIONS.out.mkdir(parents=True, exist_ok=True)
@@ -151,6 +158,7 @@ with tempfile.TemporaryDirectory() as copies:  # So that a build meanwhile does 
 tests, breaches = collections.Counter(), collections.defaultdict(list)
 for name, _, results in outcomes:
     for number, count, evidence in results:
+        assert number in PROMISES, f'{name} has judged P{number}, which docs/promises.md lacks'
         tests[number] += count
         if evidence: breaches[number].append((name, evidence))
 unfinished = [name for name, is_whole, _ in outcomes if not is_whole]

@@ -55,6 +55,24 @@ def sector_goes_bad(disk):
         end(disk, guest)
 
 
+def own_file_meets_bad_sectors(disk):
+    "The first block of one of the copy's files refuses all writes, and a sector of its image cannot be read. The file system's own blocks are sound."
+    with frail_host(disk) as (host, device, _):
+        guest, image = busy(disk, host, 'ash --sync'), Path(image_of(disk, host))
+        guest.may_lose, guest.reopen = True, lambda: follow(disk, 2)
+        for name in draw.sample(('state', 'log', 'sums.log'), 2):
+            first = device.place(image.with_name(name), 0)
+            device['unreadable'], device['bad_start'], device['bad_end'] = device.place(image, 4096), first, first + 4096
+            command(f'disk resize {disk} --size {show(disk)["size_bytes"] + 4096}')
+            time.sleep(3)
+            device['bad_end'] = device['unreadable'] = 0
+            if not judge(208, not fires('drive_unavailable', host=host), f'a bad sector under `{name}` has stopped its drive'):
+                break
+            if judge(78, guest.goes_on(60), lambda: f'the guest does not go on once the sectors are sound: {tw("alerts")}'):
+                guest.audit(1)
+        end(disk, guest)
+
+
 def lone_disk_is_damaged(disk):
     guest = busy(disk, 'ash')
     block, image = keep_to_one_block(guest), image_of(disk, 'ash')
@@ -154,5 +172,5 @@ def stranger_opens_the_dashboard(disk):
     end(f'{disk}-secret')
 
 
-play([drive_stays_stopped, sector_goes_bad, lone_disk_is_damaged, older_image_is_put_back, backups_file_is_damaged, second_writer_comes,
+play([drive_stays_stopped, sector_goes_bad, own_file_meets_bad_sectors, lone_disk_is_damaged, older_image_is_put_back, backups_file_is_damaged, second_writer_comes,
       stranger_opens_the_dashboard], keep_logs_and_clean)
