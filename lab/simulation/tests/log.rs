@@ -130,12 +130,19 @@ fn expect_one_bad_block_to_lose_nothing(form: Form) {
             let found = contents(&reopen(&disk, Fault::PowerCut).unwrap());
             assert!(found == written, "flushed writes survive one bad block");
         };
-        let blocks = 0..=FIRST_BLOCKS + frame_blocks(form) * u64::from(COMMITS);
-        let used = with_commits(form).0.used_bytes(LOG.as_ref()).into_iter();
-        for offset in used.filter(|it| blocks.contains(&(it / BLOCK_BYTES))) {
-            expect_repair(&|disk| disk.damage(LOG.as_ref(), offset));
+        let next = FIRST_BLOCKS + frame_blocks(form) * u64::from(COMMITS);
+        let mut used = with_commits(form).0.used_bytes(LOG.as_ref());
+        // The blocks after the next one have only their stamps, so one byte of each will do.
+        used.dedup_by_key(|it| {
+            (
+                *it / BLOCK_BYTES,
+                (*it / BLOCK_BYTES <= next).then_some(*it),
+            )
+        });
+        for offset in &used {
+            expect_repair(&|disk| disk.damage(LOG.as_ref(), *offset));
         }
-        for block in blocks {
+        for block in 0..=next.max(used.last().unwrap() / BLOCK_BYTES) {
             for how in [BadSector::Erased, BadSector::Unreadable] {
                 expect_repair(&|disk| disk.spoil(LOG.as_ref(), block, how));
             }

@@ -664,7 +664,9 @@ fn a_recovery_waits_for_a_restarted_agent_to_open_its_source() -> Result<()> {
 
 #[test]
 fn a_standby_returns_with_only_its_changes() -> Result<()> {
-    for flags in [&["--to", "ash"][..], &["--to", "ash", "--sync"]] {
+    let (plain, sync) = (&["--to", "ash"][..], &["--to", "ash", "--sync"][..]);
+    // With a guest that is idle during the evacuation, the bound allows only the blocks that differ.
+    for (flags, is_guest_busy) in [(plain, true), (sync, true), (sync, false)] {
         with_cluster(|cluster| {
             let guest = cluster.disk_with("db", "cedar", layout())?;
             cluster.cli().standby_add("db", flags)?;
@@ -673,7 +675,10 @@ fn a_standby_returns_with_only_its_changes() -> Result<()> {
                 .wait_for_standby("db", StandbyState::Current)?;
             let image = cluster.image("db", "ash")?;
             let before = fs::read(cluster.image("db", "cedar")?)?;
-            let id = evacuate(cluster, &guest)?;
+            let id = match is_guest_busy {
+                true => evacuate(cluster, &guest)?,
+                false => cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id,
+            };
             cluster.node("ash").restart()?;
             change(cluster, &guest)?;
 
