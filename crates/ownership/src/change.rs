@@ -305,6 +305,8 @@ pub enum Change {
         /// What its guest may rely on.
         reliance: Reliance,
     },
+    /// Takes, deletes or adopts a snapshot.
+    Snapshot(crate::SnapshotChange),
 }
 
 impl Change {

@@ -164,6 +164,11 @@ random_id! {
 }
 
 random_id! {
+    /// Identifies one attempt at a snapshot. It is random and never reused. A VM's disks share it.
+    SnapshotId
+}
+
+random_id! {
     /// Identifies one move. It is random and never reused.
     MoveId
 }
@@ -237,4 +242,9 @@ name! {
 name! {
     /// A backup's name. It is safe to use in a path and in the name of an NBD context without escaping.
     BackupName
+}
+
+name! {
+    /// A snapshot's name.
+    SnapshotName
 }

@@ -48,6 +48,7 @@ mod roll_call;
 mod rules;
 mod runs;
 mod serial;
+mod snapshots;
 mod tail;
 mod write_session;
 
@@ -61,7 +62,7 @@ pub use guest_fence::{Access, Admission, GuestFence, Requester};
 pub use guests::{Goodbye, Guest, Guests, Way};
 pub use ids::{
     BackupId, BackupName, BadName, CopyId, CutId, DiskId, DiskName, DriveId, Epoch, HostName,
-    MoveId, Position, Sequence,
+    MoveId, Position, Sequence, SnapshotId, SnapshotName,
 };
 pub use io_limits::IoLimits;
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
@@ -88,5 +89,6 @@ pub use roll_call::{
 pub use rules::Applied;
 pub use runs::{InvalidRunName, Process, RunId, RunName};
 pub use serial::{with_former_serial, with_own_serial};
+pub use snapshots::{SNAPSHOTS_MAX, Snapshot, SnapshotChange, SnapshotReport, Snapshots};
 pub use tail::TailTrust;
 pub use write_session::{InvalidWriteSession, WriteSession};

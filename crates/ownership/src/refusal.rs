@@ -77,6 +77,23 @@ pub enum Refusal {
     /// The change is about a backup that is not listed, or that is in another state.
     #[error("the backup has been abandoned or replaced, or has not begun yet")]
     NoBackup,
+    /// A snapshot of this name has been taken.
+    #[error(
+        "it has a snapshot {0} already; delete that with `tidewater snapshot delete`, or use another name"
+    )]
+    SnapshotExists(crate::SnapshotName),
+    /// The record lists as many snapshots as it may.
+    #[error(
+        "it has the most snapshots that a disk may have, which is {}; delete one with `tidewater snapshot delete`",
+        crate::SNAPSHOTS_MAX
+    )]
+    Snapshots,
+    /// The change is about a snapshot that is not listed, or that is in another state.
+    #[error("the snapshot has been deleted or replaced meanwhile")]
+    NoSnapshot,
+    /// The record is provisional.
+    #[error("it is not known which snapshots it has until a copy serves it again")]
+    SnapshotsInDoubt,
     /// The change is about an attachment that has ended.
     #[error("attachment {0} has been fenced or replaced")]
     Fenced(AttachmentNumber),

@@ -139,6 +139,9 @@ impl Version {
     /// The first version in which copies keep old blocks in layers, and so can keep a backup across a restart.
     pub const HISTORY: Self = Self(12);
 
+    /// The first version in which disks have snapshots.
+    pub const SNAPSHOTS: Self = Self(12);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(12);
 

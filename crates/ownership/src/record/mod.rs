@@ -23,6 +23,7 @@ use crate::memory::{LastStop, Reliance};
 use crate::provisioning::Provisioning;
 use crate::roll_call::RecordMark;
 use crate::runs::RunId;
+use crate::snapshots::Snapshots;
 
 /// Wall-clock time, in seconds since 1970. It is shown to people and decides when retired copies
 /// expire. No safety promise depends on it.
@@ -102,6 +103,9 @@ pub struct DiskRecord {
     /// The backups that are open or that a later one may be based on, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backups: Vec<Backup>,
+    /// The disk's snapshots.
+    #[serde(default, skip_serializing_if = "Snapshots::is_empty")]
+    pub snapshots: Snapshots,
     /// The disk's tombstone. The record stays until every host has deleted and released its copy.
     pub deleted: bool,
     /// Whether the disk was deleted while its record was provisional, and so may have lacked some of its copies.
@@ -181,6 +185,9 @@ pub enum Origin {
         disk: DiskId,
         /// Its name, by which its owner is looked up.
         name: DiskName,
+        /// The snapshot to copy, if the instant is not to be the present.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        snapshot: Option<crate::SnapshotId>,
     },
     /// The data comes from a standby of another disk, at a common point of that disk's VM.
     CommonPoint {
@@ -286,6 +293,7 @@ impl DiskRecord {
             io_limits: IoLimits::default(),
             provisioning: Provisioning::Thin,
             backups: Vec::new(),
+            snapshots: Snapshots::default(),
             deleted: false,
             was_deleted_in_doubt: false,
             known_owner: None,

@@ -29,6 +29,7 @@ impl DiskRecord {
         self.differences.clear();
         self.protected_with.clear();
         self.backups.clear();
+        self.snapshots = crate::Snapshots::default();
         self.deleted = true;
         self.was_deleted_in_doubt = self.provisional.is_some();
         ended

@@ -29,7 +29,7 @@ impl DiskRecord {
     /// Returns the record as it is after `change`, or the reason why the change is refused.
     ///
     /// The caller must store the result with a compare-and-swap against this version of the record.
-    /// `now` is used only to note when copies were retired.
+    /// `now` is used only to note when copies were retired and snapshots were ordered.
     pub fn apply(&self, change: &Change, now: UnixSeconds) -> Result<Applied, Refusal> {
         let concerns_retired_copy = matches!(
             change,
@@ -156,6 +156,7 @@ impl DiskRecord {
             Change::Release { copy } => self.release(*copy)?,
 
             Change::Backup(change) => self.change_backups(change)?,
+            Change::Snapshot(change) => self.change_snapshots(change, now)?,
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,
             Change::NoteToldSize { host, size_bytes } => self.note_told_size(host, *size_bytes)?,
             Change::SetVm(vm) => {
