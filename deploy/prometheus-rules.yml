@@ -39,6 +39,12 @@ groups:
           severity: critical
         annotations:
           summary: A guest gets only errors from its disk. Run `tidewater alerts` to see which, and stop or restart its VM.
+      - alert: TidewaterSnapshotLost
+        expr: max(cluster:tidewater_alerts{kind="snapshot_lost"}) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: A disk's owner or standby lacks a snapshot. Run `tidewater alerts` to see which, and whether another host has it.
       - alert: TidewaterSecondWriter
         expr: max(cluster:tidewater_alerts{kind="second_writer"}) > 0
         labels:

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
     AttachmentNumber, Attachments, BackupId, Change, CopyId, CopyLocation, Cut, DiskId, DiskName,
     DiskRecord, DriveId, DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats,
-    PlainClient, Position, Provisioning, ReplicaNotes, RunId,
+    PlainClient, Position, Provisioning, ReplicaNotes, RunId, Snapshot, SnapshotId, SnapshotReport,
 };
 use tidewater_version::Version;
 
@@ -552,6 +552,9 @@ pub struct CopyReport {
     /// For a thick copy, an estimate of how much of that is data. Only data is sent to another copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_bytes: Option<u64>,
+    /// The copy's snapshots. Their space is no part of `allocated_bytes`.
+    #[serde(default, skip_serializing_if = "SnapshotReport::is_empty")]
+    pub snapshots: SnapshotReport,
     /// How many bytes the guest writes each second.
     pub write_bytes_per_second: u64,
     /// How many write requests the guest makes each second.
@@ -656,6 +659,11 @@ pub struct CopyReport {
 }
 
 impl CopyReport {
+    /// The space that the image and the snapshots take together.
+    pub fn space_bytes(&self) -> u64 {
+        self.allocated_bytes.saturating_add(self.snapshots.bytes)
+    }
+
     /// Says how much the copy cannot read, and where that begins, if there is anything.
     pub fn describe_unreadable(&self) -> Option<String> {
         let offset = u128::from(self.unreadable_blocks.first()?.start) * 4096;
@@ -968,6 +976,13 @@ pub enum HostTask {
         /// Whether to give up as soon as the owner's drive seems to hang.
         is_hurried: bool,
     },
+    /// For the owner: take one instant of these copies' disks, and keep it durably as this pending snapshot of theirs.
+    TakeSnapshot {
+        /// The snapshot.
+        id: SnapshotId,
+        /// The owner's copy of each disk.
+        owners: Vec<CopyId>,
+    },
 }
 
 /// The part of a disk's scrub that one task covers.
@@ -1001,6 +1016,9 @@ pub struct Verified {
     /// How much of the disk was left out because the owner cannot read it, if any was.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bytes_unreadable: Option<u64>,
+    /// What each disk of a [`HostTask::TakeSnapshot`] has stored, in the task's order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub snapshots: Vec<Snapshot>,
     /// The result of [`HostTask::CountData`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_bytes: Option<u64>,

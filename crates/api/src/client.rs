@@ -8,6 +8,7 @@ mod protection;
 mod rebalancings;
 mod rollouts;
 mod slowness;
+mod snapshots;
 mod vms;
 
 use std::collections::BTreeMap;

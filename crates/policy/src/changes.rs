@@ -45,6 +45,11 @@ pub fn new_backup_id() -> BackupId {
     BackupId(random_id())
 }
 
+/// An id that no snapshot has had.
+pub fn new_snapshot_id() -> tidewater_ownership::SnapshotId {
+    tidewater_ownership::SnapshotId(random_id())
+}
+
 /// The location of a new copy on `host`.
 pub fn new_copy_on(host: &HostName) -> CopyLocation {
     CopyLocation {

@@ -4,7 +4,7 @@
 //! A name that does not exist is an error even where it only filters a list. An empty list would
 //! let a mistyped name pass for a host with no disks, or for a disk with no moves.
 
-use tidewater_api::{DiskFilter, MoveFilter, Waiting};
+use tidewater_api::{BackupSubject, DiskFilter, MoveFilter, Waiting};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, hung_drive};
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
 
@@ -35,6 +35,19 @@ pub fn expect_vm(cluster: &Cluster, vm: &str) -> ApiResult<()> {
     Err(ApiError::not_found(format!(
         "no disk belongs to a VM {vm}. `tidewater disk list` shows each disk's VM"
     )))
+}
+
+/// Returns the records of the disks that `subject` stands for, by name.
+pub fn records_of(cluster: &Cluster, subject: &BackupSubject) -> ApiResult<Vec<DiskRecord>> {
+    let mut records = match subject {
+        BackupSubject::Disk(disk) => vec![cluster.record(disk)?.value.clone()],
+        BackupSubject::Vm(vm) => {
+            expect_vm(cluster, vm)?;
+            Vec::from_iter(cluster.catalog.of_vm(vm).map(|record| record.value.clone()))
+        }
+    };
+    records.sort_by(|one, other| one.name.cmp(&other.name));
+    Ok(records)
 }
 
 /// Fails if `filter` names a host or a VM that does not exist.

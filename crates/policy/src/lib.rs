@@ -13,7 +13,7 @@
 //! | --- | --- |
 //! | what is true of one thing | `facts`, `health`, `capacity` |
 //! | what every change keeps to | `changes`, `checks`, `roll_call`, `nova`, `placement` |
-//! | the changes of one subject | `disks`, `hosts`, `standbys`, `moves`, `intents`, `vms`, `failover`, `power_off`, `upgrades` |
+//! | the changes of one subject | `disks`, `hosts`, `standbys`, `snapshots`, `moves`, `intents`, `vms`, `failover`, `power_off`, `upgrades` |
 //! | orders that span subjects | `reconciler`, `schedule`, `rebalance`, `rollout`, `expiry` |
 //! | what others are told | `views`, `orders`, `reminders`, `events`, `monitoring` |
 //!
@@ -51,6 +51,7 @@ pub mod roll_call;
 pub mod rollout;
 pub mod schedule;
 pub mod schedules;
+pub mod snapshots;
 pub mod standbys;
 pub mod upgrades;
 pub mod views;

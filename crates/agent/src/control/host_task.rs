@@ -26,6 +26,8 @@ enum HostTaskError {
     OwnerNotHere,
     #[error("its copy is not open; try again")]
     CopyNotOpen,
+    #[error("this agent cannot keep snapshots")]
+    NoSnapshots,
     #[error("its standbys have no point in common")]
     NoCommonPoint,
     #[error("some of its standbys cannot be opened")]
@@ -64,6 +66,7 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::GuestStats(disk) => Ok(guest_stats(&host, disk)),
         HostTask::BeginBackup { id, owners } => begin_backup(&host, id, &owners).await,
         HostTask::CheckBackup(copy, id) => check_backup(&host, copy, id).await,
+        HostTask::TakeSnapshot { .. } => Err(HostTaskError::NoSnapshots),
         HostTask::CloseBackup(copy, id) => close_backup(&host, copy, id).await,
     };
     if let Some(slot) = host.host_tasks.lock().get_mut(&id) {

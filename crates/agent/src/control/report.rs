@@ -406,6 +406,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             examined_for: None,
             was_retired_whole: false,
             forgoes_blocks: false,
+            snapshots: Default::default(),
             holds_instant: None,
             cannot_open: error.is_some_and(|error| !matches!(error, StoreError::DirectoryGone)),
             is_unreadable: found.is_some() || error.is_some_and(StoreError::may_hide_copy),

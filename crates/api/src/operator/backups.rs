@@ -13,7 +13,7 @@ pub fn backup_export(disk: &DiskName, id: BackupId) -> String {
     format!("{BACKUP_EXPORTS}{disk}/{id}")
 }
 
-/// What a backup is of.
+/// What a backup or a snapshot is of.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum BackupSubject {

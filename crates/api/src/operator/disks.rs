@@ -362,6 +362,10 @@ pub struct CreateDisk {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub from: Option<DiskName>,
+    /// A snapshot of the template, which is copied in place of its present contents.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub snapshot: Option<tidewater_ownership::SnapshotName>,
     /// `thin`, which is the default, `thick` or `sparse`.
     #[serde(default, skip_serializing_if = "Provisioning::is_thin")]
     #[schema(value_type = String, required = false)]

@@ -20,6 +20,7 @@ mod revocations;
 mod rollouts;
 mod safeguards;
 mod slowness;
+mod snapshots;
 mod upgrades;
 mod vms;
 
@@ -40,6 +41,7 @@ pub use revocations::*;
 pub use rollouts::*;
 pub use safeguards::*;
 pub use slowness::*;
+pub use snapshots::*;
 pub use upgrades::*;
 pub use vms::*;
 

@@ -125,6 +125,8 @@ pub enum AlertKind {
     SecondWriter,
     /// A disk has missed a whole period of its schedule of off-site backups.
     BackupOverdue,
+    /// A disk's owner or standby lacks one of its snapshots.
+    SnapshotLost,
 }
 
 impl AlertKind {
@@ -149,6 +151,7 @@ impl AlertKind {
         Self::DiskWaiting,
         Self::CopyKept,
         Self::CopyDiffers,
+        Self::SnapshotLost,
         Self::GuestFailing,
         Self::OwnerUnreachable,
         Self::StandbyLost,

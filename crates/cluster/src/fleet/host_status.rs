@@ -97,6 +97,8 @@ pub struct HostStatus {
     pub copies: HashMap<CopyId, CopyReport>,
     /// The copies that may need an alert or a roll call. The list saves scanning all copies.
     pub troubled: Vec<CopyId>,
+    /// The copies that lack snapshots which their records list, or hold some that those have forgotten.
+    pub snapshot_troubles: Vec<CopyId>,
     pub differing: Vec<DifferingReplica>,
     pub moves: HashMap<MoveId, MoveReport>,
     pub standbys: HashMap<CopyId, StandbyReport>,
@@ -169,7 +171,10 @@ impl HostStatus {
                 || (copy.is_in_doubt && copy.state != CopyState::Stale)
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
         });
+        let snapshot_troubles = (copies.values())
+            .filter(|it| !it.snapshots.lost.is_empty() || !it.snapshots.forgotten.is_empty());
         Self {
+            snapshot_troubles: snapshot_troubles.map(|copy| copy.copy).collect(),
             received,
             measured,
             undated_since: measured
@@ -239,6 +244,7 @@ impl HostStatus {
         !self.failing_guests.is_empty()
             || !self.mute_guests.is_empty()
             || !self.second_writers.is_empty()
+            || !self.snapshot_troubles.is_empty()
             || !self.awaiting_since.is_empty()
             || self.vacant_since.values().any(is_newly_vacant)
             || self.lost_revocation.is_some()

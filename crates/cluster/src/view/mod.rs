@@ -411,8 +411,18 @@ impl Cluster<'_> {
             .map_or(0, |copy| copy.allocated_bytes)
     }
 
-    /// How much of the copy would be sent or copied to make another, or zero if it has not been reported.
+    /// The space that the copy's snapshots take beside that.
+    pub fn snapshot_bytes(&self, location: &CopyLocation) -> u64 {
+        (self.copy_report(location)).map_or(0, |copy| copy.snapshots.bytes)
+    }
+
+    /// How much of the copy would be sent to make another, with its snapshots, or zero if it has not been reported.
     pub fn bytes_of_data(&self, location: &CopyLocation) -> u64 {
+        (self.bytes_of_image(location)).saturating_add(self.snapshot_bytes(location))
+    }
+
+    /// The part of that which is in the image, and so would be copied to make a new disk.
+    pub fn bytes_of_image(&self, location: &CopyLocation) -> u64 {
         (self.copy_report(location))
             .map_or(0, |copy| copy.data_bytes.unwrap_or(copy.allocated_bytes))
     }

@@ -99,6 +99,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(creation::routes())
         .merge(recovery::routes())
         .merge(backups::routes())
+        .merge(disks::snapshots::routes())
         .merge(resizing::routes())
         .merge(io::routes())
         .merge(attachments::routes())

@@ -134,6 +134,7 @@ pub(super) fn authorize(
             let CreateDisk {
                 name,
                 from,
+                snapshot: _,
                 vm,
                 size_bytes: _,
                 host: _,

@@ -13,7 +13,7 @@ use tidewater_api::agent::*;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{
     Change, CopyId, DiskRecord, DurableEpochs, Epoch, HostName, Mode, MoveStats, Position,
-    ReplicaNotes, Role, Sequence, Validity,
+    ReplicaNotes, Role, Sequence, Snapshot, SnapshotReport, Validity,
 };
 use tokio::task::JoinSet;
 
@@ -21,6 +21,7 @@ use crate::cluster::until;
 
 const TICK: Duration = Duration::from_millis(50);
 pub(crate) const ALLOCATED_BYTES: u64 = 1 << 30;
+pub(crate) const SNAPSHOT_BYTES: u64 = 1 << 29;
 pub(crate) const PAUSE_MICROS: u64 = 4000;
 
 type Script = Box<dyn Fn(&mut Report) + Send>;
@@ -42,6 +43,9 @@ pub(crate) struct State {
     pub arrivals: Vec<Arrival>,
     pub standing: Option<Standing>,
     pub deletions: Vec<Deletion>,
+    pub snapshots: BTreeMap<CopyId, Vec<Snapshot>>,
+    /// Whether its replicas are sent no snapshots.
+    pub misses_snapshots: bool,
 }
 
 pub(crate) struct Agent {
@@ -276,6 +280,27 @@ impl State {
                 copy.examined_for =
                     (orders.examinations.get(&copy.copy).copied()).or(copy.examined_for);
                 follow_record(copy, record, role);
+                let stored = self.snapshots.entry(copy.copy).or_default();
+                let is_ordered = |it: &&Snapshot| {
+                    match role {
+                    Role::Owner => (orders.host_tasks.iter()).any(
+                        |(_, task)| matches!(task, HostTask::TakeSnapshot { id, .. } if *id == it.id),
+                    ),
+                    Role::Standby | Role::Incoming => !self.misses_snapshots,
+                    Role::Retired | Role::Discarded => false,
+                }
+                };
+                let listed = record
+                    .snapshots
+                    .taken
+                    .iter()
+                    .chain(&record.snapshots.pending);
+                let is_new = |it: &&Snapshot| stored.iter().all(|old| old.id != it.id);
+                let new = Vec::from_iter(listed.filter(is_ordered).filter(is_new).cloned());
+                stored.extend(new);
+                stored.retain(|it| !record.disowns_snapshot(it));
+                let bytes = stored.len() as u64 * SNAPSHOT_BYTES;
+                copy.snapshots = SnapshotReport::new(record, copy.copy, stored, &[], bytes);
             }
         }
         // The host carries on with what it knows of the disks that are not settled.
@@ -419,7 +444,20 @@ impl State {
                 is_incomplete: false,
                 bytes_different: 0,
             });
+        let snapshots = match task {
+            HostTask::TakeSnapshot { id, owners } => (owners.iter())
+                .filter_map(|copy| {
+                    self.snapshots
+                        .get(copy)?
+                        .iter()
+                        .find(|it| it.id == *id)
+                        .cloned()
+                })
+                .collect(),
+            _ => Vec::new(),
+        };
         Verified {
+            snapshots,
             compared: compared.collect(),
             ..Verified::default()
         }
@@ -613,6 +651,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         examined_for: None,
         was_retired_whole: false,
         forgoes_blocks: false,
+        snapshots: Default::default(),
         holds_instant: None,
         cannot_open: false,
         is_unreadable: false,

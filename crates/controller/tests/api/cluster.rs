@@ -247,6 +247,7 @@ impl Cluster {
             host: Some(name(host)),
             vm,
             from: None,
+            snapshot: None,
             provisioning: Default::default(),
         };
         self.client.create_disk(&request).await.unwrap();

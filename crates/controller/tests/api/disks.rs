@@ -33,6 +33,7 @@ fn request(disk: &str, size_bytes: u64, host: &str) -> CreateDisk {
         host: Some(name(host)),
         vm: None,
         from: None,
+        snapshot: None,
         provisioning: Default::default(),
     }
 }
@@ -358,6 +359,7 @@ async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
         }];
         report.host_tasks.iter_mut().for_each(|task| {
             task.1 = Ok(Verified {
+                snapshots: Vec::new(),
                 data_bytes: None,
                 bytes_unreadable: None,
                 io_stats: None,

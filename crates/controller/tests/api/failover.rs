@@ -42,6 +42,7 @@ async fn a_client_gets_past_dead_and_paused_controllers(mut cluster: Cluster) {
         host: Some(name("ash")),
         vm: None,
         from: None,
+        snapshot: None,
         provisioning: Default::default(),
     };
     client().create_disk(&create).await.unwrap();

@@ -60,6 +60,7 @@ mod roles;
 mod rollouts;
 mod room;
 mod slow_machines;
+mod snapshots;
 mod standbys;
 mod survivors;
 mod upgrades;

@@ -136,6 +136,11 @@ async fn prepare(cluster: &mut Cluster) {
         .set_schedule(tidewater_api::ArchiveId(1), &every_second)
         .await
         .unwrap();
+    let snapshot = NamedSnapshot {
+        of: BackupSubject::Disk(cluster.create("snapshot", "aspen").await.name),
+        name: name("monday"),
+    };
+    cluster.client.create_snapshot(&snapshot).await.unwrap();
     cluster.create("stuck", "ash").await;
     cluster.agents["beech"].state.lock().declines = true;
     cluster
@@ -182,6 +187,12 @@ fn spoil_owners(report: &mut Report) {
             "error" => copy.error = error,
             "in-place" => {
                 (copy.imported_path, copy.in_place_problem) = (Some("/a.raw".into()), error)
+            }
+            "snapshot" => {
+                let held = std::mem::take(&mut copy.snapshots.held).into_iter();
+                copy.snapshots.lost = held
+                    .map(|id| (id, "its drive was full".to_owned()))
+                    .collect();
             }
             "pending" => copy.awaits_handover = true,
             _ => {}

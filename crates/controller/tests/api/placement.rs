@@ -83,6 +83,7 @@ async fn every_request_that_names_a_host_keeps_the_rules(cluster: Cluster) {
         assert_refused(client.move_vm("one", &request).await, cause);
         for from in [None, Some(name("two"))] {
             let request = CreateDisk {
+                snapshot: None,
                 provisioning: Default::default(),
                 name: name("new"),
                 size_bytes: Some(2 << 40),

@@ -126,6 +126,7 @@ async fn a_templates_former_owner_is_needed_while_it_holds_the_instant_that_is_b
             host: Some(name("beech")),
             vm: None,
             from: Some(name("golden")),
+            snapshot: None,
             provisioning: Default::default(),
         };
         let client = cluster.new_client(&cluster.security);

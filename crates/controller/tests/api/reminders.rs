@@ -198,6 +198,7 @@ async fn a_name_that_two_live_disks_claim_opens_neither_until_an_operator_choose
         host: None,
         vm: None,
         from: None,
+        snapshot: None,
         provisioning: Default::default(),
     };
     assert_refused(client.create_disk(&third).await, "two disks claim");

@@ -105,6 +105,7 @@ async fn a_new_disk_does_not_join_its_vm_on_a_cordoned_host(cluster: Cluster) {
             host: None,
             vm: Some("web".to_owned()),
             from: None,
+            snapshot: None,
             provisioning: Default::default(),
         };
         let owner = cluster.client.create_disk(&request).await.unwrap().owner;

@@ -128,7 +128,7 @@ pub(crate) fn freeing_bytes(cluster: &Cluster, host: &HostName, is_rebooting: bo
             }
             let is_recent = clock::unix_seconds().abs_diff(retired.since) <= SETTLING_SECONDS;
             let is_pending = fate(cluster, record, retired, copy) == Fate::MaySeed;
-            (is_pending && (is_recent || is_rebooting)).then_some(copy.allocated_bytes)
+            (is_pending && (is_recent || is_rebooting)).then_some(copy.space_bytes())
         })
     });
     freeing.fold(0, u64::saturating_add)
@@ -141,7 +141,7 @@ fn enter_old_images(cluster: &Cluster, host: &HostName, record: &DiskRecord, led
         };
         let mut holding = Holding {
             drive: copy.drive,
-            bytes: copy.allocated_bytes,
+            bytes: copy.space_bytes(),
             is_fixed: false,
         };
         match (
@@ -181,15 +181,17 @@ fn enter_need(cluster: &Cluster, host: &HostName, record: &DiskRecord, ledger: &
         Role::Owner if copy.is_none_or(|it| it.epochs.won == Epoch::UNINITIALIZED) => {
             let former = record.retired.iter().max_by_key(|old| old.owned);
             let former = former.filter(|_| !cluster.is_missing(location));
-            former.map_or(0, |old| cluster.allocated_bytes(&old.location))
+            (former.and_then(|old| cluster.copy_report(&old.location)))
+                .map_or(0, CopyReport::space_bytes)
         }
         Role::Owner => 0,
         Role::Standby if copy.is_some_and(|it| it.point_taken_at.is_some()) => 0,
         _ => data_bytes(cluster, record),
     };
-    let data_bytes = data_bytes.max(thick_bytes(record));
+    let data_bytes =
+        data_bytes.max(thick_bytes(record).saturating_add(cluster.snapshot_bytes(location)));
     let own = copy
-        .map(|copy| (copy.drive, copy.allocated_bytes))
+        .map(|copy| (copy.drive, copy.space_bytes()))
         .or_else(|| {
             let status = cluster.host_status(host)?;
             let drive = status.filled_drives.get(&record.id).copied();
@@ -243,16 +245,17 @@ pub fn thick_bytes(record: &DiskRecord) -> u64 {
     }
 }
 
-/// The space that the image of a further copy of the disk would take.
+/// The space that the image and the snapshots of a further copy of the disk would take.
 pub(crate) fn data_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
     // An owner that is being rebuilt reports no size.
     let sources = record
         .standby_locations()
         .filter(|_| record.rebuilding.is_some());
-    let sizes = sources
-        .chain([&record.owner])
-        .map(|at| cluster.allocated_bytes(at));
-    sizes.fold(thick_bytes(record), u64::max)
+    let sizes = sources.chain([&record.owner]).map(|at| {
+        (cluster.allocated_bytes(at).max(thick_bytes(record)))
+            .saturating_add(cluster.snapshot_bytes(at))
+    });
+    sizes.max().unwrap_or(0)
 }
 
 /// The space that a further copy of the disk would take in all.
@@ -277,7 +280,18 @@ fn first_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
         }),
         _ => template.map(|it| it.owner.clone()),
     };
-    counted.max(source.map_or(0, |at| cluster.bytes_of_data(&at)))
+    // A snapshot may have data that the image has since lost.
+    let is_of_snapshot = matches!(
+        record.origin,
+        Origin::Template {
+            snapshot: Some(_),
+            ..
+        }
+    );
+    counted.max(source.map_or(0, |at| match is_of_snapshot {
+        true => cluster.bytes_of_data(&at).min(record.size_bytes),
+        false => cluster.bytes_of_image(&at),
+    }))
 }
 
 /// The ledger of `host` without the copies whose owners are down. A host's death is what calls for a recovery, and its
@@ -294,8 +308,9 @@ pub(super) fn ledger_without_stalled(cluster: &Cluster, host: &HostName) -> Ledg
 pub fn fill_limit(cluster: &Cluster, host: &HostName) -> Option<FillLimit> {
     let catalog = cluster.catalog;
     let is_unannounced = |record: &&Versioned<DiskRecord>| match &record.origin {
-        Origin::Template { disk, .. } => {
-            !record.provisioning.is_thick()
+        Origin::Template { disk, snapshot, .. } => {
+            snapshot.is_none()
+                && !record.provisioning.is_thick()
                 && (catalog.disks.get(disk)).is_some_and(|it| it.owner.host == *host)
         }
         Origin::Zeroes | Origin::Upload { .. } => false,

@@ -42,7 +42,7 @@ impl Departure<'_> {
             Way::Relocation(_, Some(bytes)) => bytes,
             _ => 0,
         };
-        self.copy.allocated_bytes.saturating_sub(done_bytes)
+        self.copy.space_bytes().saturating_sub(done_bytes)
     }
 
     /// What keeps its agent from relocating the copy, if anything is known to.
@@ -146,9 +146,9 @@ fn departures<'a>(
             }),
     );
     // Each copy takes the fullest drive that it fits on, the largest copy first.
-    open.sort_by_key(|departure| Reverse(departure.copy.allocated_bytes));
+    open.sort_by_key(|departure| Reverse(departure.copy.space_bytes()));
     for mut departure in open {
-        let bytes = copy_bytes(departure.copy.allocated_bytes);
+        let bytes = copy_bytes(departure.copy.space_bytes());
         let can_hold = |drive| {
             (ledger.file_bytes_max.get(&Some(drive)))
                 .is_none_or(|it| *it >= departure.record.size_bytes)
@@ -209,7 +209,7 @@ fn is_leaving(cluster: &Cluster, record: &DiskRecord) -> bool {
 
 fn promise(ledger: &mut Ledger, departure: &Departure) {
     if let Way::Relocation(drive, done_bytes) = departure.way {
-        let (record, data_bytes) = (departure.record, departure.copy.allocated_bytes);
+        let (record, data_bytes) = (departure.record, departure.copy.space_bytes());
         ledger.release(record.id);
         let holding = Holding {
             drive: Some(drive),

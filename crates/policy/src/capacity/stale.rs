@@ -9,7 +9,7 @@ use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_cluster::{Cluster, owner_flaw_beside};
 use tidewater_ownership::{DiskRecord, Retired};
 
-use crate::facts::units;
+use crate::facts::snapshots::may_hold_last_instant;
 
 /// What can become of a retired copy's space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +41,7 @@ pub(crate) fn fate(
     }
     if retired.kept.is_some()
         || owner_flaw_beside(cluster, record, copy.copy).is_some()
-        || units::may_hold_last_common_point(cluster, record, retired)
+        || may_hold_last_instant(cluster, record, retired)
     {
         return Fate::Stays;
     }

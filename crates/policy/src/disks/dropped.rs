@@ -4,7 +4,7 @@ use tidewater_cluster::{Cluster, Flaw, flaws, may_hold_data, owner_flaw};
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, KeepReason, Move, Position, Retired};
 
 use crate::changes::keep;
-use crate::facts::units;
+use crate::facts::snapshots::may_hold_last_instant;
 
 /// The changes that keep each replica which `after` no longer has, if that replica may hold flushed
 /// writes that the owner has lost. A standby that is in sync makes the other replicas expendable,
@@ -143,7 +143,7 @@ pub(crate) fn reuse_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Chang
             && old.is_expendable()
             && cluster.is_known_down(&old.location.host)
             && has_empty_heir(cluster, record, old)
-            && !units::may_hold_last_common_point(cluster, record, old)
+            && !may_hold_last_instant(cluster, record, old)
     };
     let copy = record.retired.iter().find(is_wanted)?.location.copy;
     (cluster.is_serving(record) && owner_flaw(cluster, record).is_none())

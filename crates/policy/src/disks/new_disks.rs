@@ -3,14 +3,15 @@
 use tidewater_api::CreateDisk;
 use tidewater_cluster::{ApiError, ApiResult, Cluster, is_disputed};
 use tidewater_ownership::{
-    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin, with_name_freed_at,
-    with_own_serial,
+    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin, Snapshot,
+    with_name_freed_at, with_own_serial,
 };
 use tidewater_planner::{self as planner, Needs, Seat};
 
 use crate::capacity;
 use crate::checks::{expect_settled, expect_usable};
 use crate::facts::machines;
+use crate::facts::snapshots::holders;
 use crate::placement::{self, sites};
 
 /// What a request to create a disk has left open.
@@ -31,16 +32,21 @@ pub fn new_disk(
         Some(name) => Some(&cluster.record(name)?.value),
         None => None,
     };
-    let size_bytes = (request.size_bytes.or(template.map(|it| it.size_bytes)))
+    let snapshot = snapshot_to_copy(cluster, template, request)?;
+    let least_bytes = (snapshot.map(|it| it.size_bytes)).or(template.map(|it| it.size_bytes));
+    let size_bytes = (request.size_bytes.or(least_bytes))
         .ok_or_else(|| ApiError::invalid("give the disk's size, or a disk to copy"))?;
     let untemplated =
         upload_bytes.map_or(Origin::Zeroes, |data_bytes| Origin::Upload { data_bytes });
-    let origin = template.map_or(Ok(untemplated), |it| copy_of(cluster, it, size_bytes))?;
+    let origin = template.map_or(Ok(untemplated), |it| {
+        copy_of(cluster, it, snapshot, size_bytes)
+    })?;
     let is_thick = request.provisioning.is_thick();
     let data_bytes = match is_thick {
         true => size_bytes,
-        false => template.map_or(upload_bytes.unwrap_or(0), |it| {
-            cluster.allocated_bytes(&it.owner)
+        false => template.map_or(upload_bytes.unwrap_or(0), |it| match snapshot {
+            Some(snapshot) => cluster.bytes_of_data(&it.owner).min(snapshot.size_bytes),
+            None => cluster.allocated_bytes(&it.owner),
         }),
     };
 
@@ -71,6 +77,7 @@ pub fn new_disk(
     // On the template's own host the copy may share its blocks, and so need no space.
     if is_thick
         || upload_bytes.is_some()
+        || snapshot.is_some()
         || template.is_some_and(|template| template.owner.host != host)
     {
         capacity::expect_room(cluster, &host, name, &[data_bytes])?;
@@ -83,8 +90,33 @@ pub fn new_disk(
     })
 }
 
-/// Returns the origin of a copy of `template`, if one of `size_bytes` can be made now.
-fn copy_of(cluster: &Cluster, template: &DiskRecord, size_bytes: u64) -> ApiResult<Origin> {
+/// The snapshot of `template` that `request` names, if it names one.
+fn snapshot_to_copy<'a>(
+    cluster: &Cluster,
+    template: Option<&'a DiskRecord>,
+    request: &CreateDisk,
+) -> ApiResult<Option<&'a Snapshot>> {
+    let Some(name) = &request.snapshot else {
+        return Ok(None);
+    };
+    let template = template
+        .ok_or_else(|| ApiError::invalid("give the disk whose snapshot is to be copied"))?;
+    expect_settled(cluster, template)?;
+    let disk = &template.name;
+    template.snapshot_named(name).map(Some).ok_or_else(|| {
+        ApiError::not_found(format!("{disk} has no snapshot {name}. `tidewater snapshot list {disk}` shows those that it has"))
+    })
+}
+
+/// Returns the origin of a copy of `template` or of its `snapshot`, if one of `size_bytes` can be made now.
+fn copy_of(
+    cluster: &Cluster,
+    template: &DiskRecord,
+    snapshot: Option<&Snapshot>,
+    size_bytes: u64,
+) -> ApiResult<Origin> {
+    let bytes = snapshot.map_or(template.size_bytes, |it| it.size_bytes);
+    let lacks = |it: &&Snapshot| !holders(cluster, template, it.id).any(|at| *at == template.owner);
     let (name, owner) = (&template.name, &template.owner.host);
     let refuse = |why: String| Err(ApiError::conflict(format!("cannot copy {name}: {why}")));
     expect_settled(cluster, template)?;
@@ -92,8 +124,12 @@ fn copy_of(cluster: &Cluster, template: &DiskRecord, size_bytes: u64) -> ApiResu
         refuse("it is still being created".to_owned())
     } else if !cluster.is_up(owner) {
         refuse(format!("its owner, {owner}, is down"))
-    } else if size_bytes < template.size_bytes {
-        let bytes = template.size_bytes;
+    } else if let Some(lacked) = snapshot.filter(lacks) {
+        refuse(format!(
+            "its owner, {owner}, lacks the snapshot {}. `tidewater snapshot list {name}` gives its export on any other host",
+            lacked.name
+        ))
+    } else if size_bytes < bytes {
         refuse(format!(
             "it has {bytes} bytes, and a copy cannot be smaller"
         ))
@@ -101,6 +137,7 @@ fn copy_of(cluster: &Cluster, template: &DiskRecord, size_bytes: u64) -> ApiResu
         Ok(Origin::Template {
             disk: template.id,
             name: name.clone(),
+            snapshot: snapshot.map(|it| it.id),
         })
     }
 }

@@ -11,7 +11,7 @@ use tidewater_ownership::{Change, DiskId, DiskRecord, HostName, KeepReason, Reti
 use super::revise;
 use crate::capacity::{Fate, fate, ledger, records_in_flux};
 use crate::changes::keep;
-use crate::facts::units;
+use crate::facts::snapshots::may_hold_last_instant;
 
 /// A retired copy, as its host has reported it.
 struct OldImage<'a> {
@@ -41,7 +41,7 @@ pub fn discards(cluster: &Cluster, host: &HostName, since: Seconds) -> Option<Ve
         let mut candidates = Vec::new();
         for image in old_images(cluster, host).filter(|it| it.copy.drive == drive) {
             let (bytes, is_seed) = (
-                image.copy.allocated_bytes,
+                image.copy.space_bytes(),
                 ledger.need(image.record.id).is_some(),
             );
             match (image.fate, is_seed) {
@@ -56,7 +56,7 @@ pub fn discards(cluster: &Cluster, host: &HostName, since: Seconds) -> Option<Ve
             }
         }
         candidates.sort_by_key(|(usefulness, _)| *usefulness);
-        let sizes = Vec::from_iter(candidates.iter().map(|(_, it)| it.copy.allocated_bytes));
+        let sizes = Vec::from_iter(candidates.iter().map(|(_, it)| it.copy.space_bytes()));
         for index in fewest(&sizes, for_writers.max(for_copies)) {
             let OldImage { record, copy, .. } = candidates[index].1;
             let update = revise::revise(cluster, record, &[Change::Discard { copy: copy.copy }]);
@@ -79,7 +79,7 @@ fn old_images<'a>(cluster: &'a Cluster, host: &'a HostName) -> impl Iterator<Ite
         here.filter_map(move |retired| {
             let copy = cluster
                 .copy_report(&retired.location)
-                .filter(|it| it.allocated_bytes > 0)?;
+                .filter(|it| it.space_bytes() > 0)?;
             let fate = fate(cluster, record, retired, copy);
             Some(OldImage {
                 record,
@@ -168,7 +168,7 @@ pub fn expired_copies(
         let flaw = |it: &Retired| owner_flaw_beside(cluster, record, it.location.copy);
         let mut expired = (record.retired.iter().filter(is_expired))
             .filter(|it| matches!(flaw(it), None | Some(Flaw::Uncompared)))
-            .filter(|retired| !units::may_hold_last_common_point(cluster, record, retired));
+            .filter(|retired| !may_hold_last_instant(cluster, record, retired));
         let unwanted = expired.find(|retired| Some(&retired.location.host) != destination)?;
         let at = &unwanted.location;
         let change = match flaw(unwanted) {

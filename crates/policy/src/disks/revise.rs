@@ -11,7 +11,7 @@ use super::survivor::expect_survivors;
 use crate::changes;
 use crate::checks::{expect_no_patch, expect_settled};
 use crate::facts::guests::note_abandoned_hosts;
-use crate::facts::units;
+use crate::facts::snapshots::may_hold_last_instant;
 
 /// A new registry update that applies `changes` to `record`. See [`revise_within`].
 pub fn revise(
@@ -27,6 +27,7 @@ pub fn revise(
 /// This enforces the rules that need more than the record itself:
 /// - A record that is not settled is not changed.
 /// - A copy goes only while a sound one survives. The update is held back until that is known.
+/// - A copy that may be the last to hold a snapshot stays.
 /// - A replica that may be newer than its owner is kept, not dropped.
 /// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
 /// - A move keeps the rules of its VM.
@@ -81,7 +82,7 @@ pub fn revise_within(
         let seeds = after.retired.iter().filter(|retired| {
             retired.location.host == new.host
                 && retired.is_expendable()
-                && !units::may_hold_last_common_point(cluster, record, retired)
+                && !may_hold_last_instant(cluster, record, retired)
         });
         changes.extend(seeds.map(|seed| Change::Discard {
             copy: seed.location.copy,

@@ -11,6 +11,7 @@ use tidewater_cluster::{
 use tidewater_ownership::{Change, CopyId, CopyLocation, DiskRecord, KeepReason, Retired};
 
 use crate::changes::keep;
+use crate::facts::snapshots::may_hold_last_snapshot;
 
 /// Applies the rule to the change from `before` to `after`. `ordered` is the part of it that the caller has asked for.
 ///
@@ -41,9 +42,20 @@ pub(super) fn expect_survivors(
         let copy = given_up.copy;
         if ordered.contains(&Change::Discard { copy }) {
             update = rely_on(cluster, update, before, &before.owner, given_up)?;
+            if update.why_held_back().is_none() && may_hold_last_snapshot(cluster, after, given_up)
+            {
+                return Err(ApiError::conflict(format!(
+                    "the copy on {} may be the last to hold a snapshot of {1}. `tidewater snapshot list {1}` shows \
+                     which the owner lacks. Delete those first",
+                    given_up.host, after.name
+                )));
+            }
             continue;
         }
         match soundness(cluster, before, &before.owner, copy) {
+            Soundness::Sound if may_hold_last_snapshot(cluster, after, given_up) => {
+                savings.push(Change::Spare { copy });
+            }
             Soundness::Sound => {}
             Soundness::Unknown if !begins_failover => {
                 update = await_answer(update, before, &before.owner);

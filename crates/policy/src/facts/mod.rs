@@ -5,5 +5,6 @@ pub mod guests;
 pub mod machines;
 pub mod moves;
 pub mod proofs;
+pub mod snapshots;
 pub mod standbys;
 pub mod units;

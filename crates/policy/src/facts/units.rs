@@ -76,7 +76,7 @@ pub(crate) fn is_given_up(cluster: &Cluster, host: &HostName) -> bool {
 
 /// Whether the former owner `retired` may have pins that its VM still needs, because the disk's standby has no
 /// part in a common point. Such a copy neither expires nor seeds another.
-pub(crate) fn may_hold_last_common_point(
+pub(super) fn may_hold_last_common_point(
     cluster: &Cluster,
     record: &DiskRecord,
     retired: &Retired,

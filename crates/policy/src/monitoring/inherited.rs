@@ -50,7 +50,7 @@ pub fn can_judge(cluster: &Cluster, (kind, disk, host): &AlertKey) -> bool {
         CertificateExpiry if host.is_none() => cluster.fleet.registry_troubles.is_some(),
         // These outlast the death of their host, so only its report ends them.
         CertificateExpiry | DriveShared => host.is_none_or(|it| cluster.host_status(it).is_some()),
-        CopyMissing | CopyQuarantined | CopyStale | CopyError | ImageInPlace => {
+        CopyMissing | CopyQuarantined | CopyStale | CopyError | ImageInPlace | SnapshotLost => {
             subject.is_none_or(|(record, host)| {
                 !has_live_copy(record, host)
                     || (cluster.host_status(host).is_some()

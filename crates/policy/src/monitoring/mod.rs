@@ -8,6 +8,7 @@ mod guest_alerts;
 mod inherited;
 mod planned;
 pub mod silence;
+mod snapshot_alerts;
 pub mod watchlist;
 
 pub use self::alerts::{check_hosts, check_standbys, firing};

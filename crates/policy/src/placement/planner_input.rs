@@ -10,7 +10,8 @@ use tidewater_planner::{Disk, Job, MoveStage, Site, Sites};
 
 use super::facts;
 use crate::capacity;
-use crate::facts::{machines, moves, standbys, units};
+use crate::facts::snapshots::may_hold_last_instant;
+use crate::facts::{machines, moves, standbys};
 
 /// The planner's view of `hosts`, including whether they are being evacuated.
 pub fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
@@ -74,7 +75,7 @@ pub fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             .iter()
             .filter(|retired| retired.is_expendable())
             .filter(|it| owner_flaw_beside(cluster, record, it.location.copy).is_none())
-            .filter(|retired| !units::may_hold_last_common_point(cluster, record, retired))
+            .filter(|retired| !may_hold_last_instant(cluster, record, retired))
     };
     let seeds = reusable()
         .filter(|retired| !retired.is_abandoned())

@@ -141,12 +141,14 @@ fn step_disk(cluster: &Cluster, record: &Versioned<DiskRecord>, next: &mut Next)
     next.change(cluster, record, disks::save_seed(cluster, record));
     next.change(cluster, record, disks::reuse_seed(cluster, record));
     next.change(cluster, record, disks::keep_unreached_copy(cluster, record));
+    next.change(cluster, record, crate::snapshots::expiries(record));
     let pruning = standbys::prune_unit(cluster, record);
     next.updates
         .extend(pruning.or_else(|| standbys::follow_unit(cluster, record)));
     let index = &cluster.catalog.index;
     next.wait_if(index.uninitialized.contains(&record.id), Wait::Creation);
     next.wait_if(index.reusing.contains(&record.id), Wait::Replacement);
+    next.wait_if(!record.snapshots.pending.is_empty(), Wait::Records);
 }
 
 /// The update that passes the disk's move on, redirects it, or ends it without a handoff.
@@ -231,9 +233,11 @@ fn step_host(cluster: &Cluster, host: &HostName, next: &mut Next) {
     next.updates.extend(hosts::note_guests(cluster, host));
     next.updates
         .extend(disks::reported_differences(cluster, host));
+    next.updates
+        .extend(crate::snapshots::adoptions(cluster, host));
     let status = cluster.host_status(host);
     next.wait_if(
-        status.is_some_and(|it| !it.differing.is_empty()),
+        status.is_some_and(|it| !it.differing.is_empty() || !it.snapshot_troubles.is_empty()),
         Wait::Records,
     );
     if cluster.is_known_down(host) {

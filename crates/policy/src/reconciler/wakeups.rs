@@ -80,6 +80,7 @@ pub fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> Vec<Sub
         .chain(copies.map(|it| &it.disk))
         .chain(standbys.map(|it| &it.disk));
     let has_own_news = !report.differing.is_empty()
+        || (report.copies.iter()).any(|it| !it.snapshots.forgotten.is_empty())
         || !report.host_tasks.is_empty()
         || report.guests != previous.guests;
     let groups = catalog

@@ -32,6 +32,9 @@ pub(crate) enum DiskCommand {
         /// Copy this disk as it is at one instant. It may be in use, and on another host
         #[arg(long, value_name = "DISK")]
         from: Option<DiskName>,
+        /// Copy this snapshot of that disk instead
+        #[arg(long, value_name = "NAME", requires = "from")]
+        snapshot: Option<tidewater_ownership::SnapshotName>,
         #[command(flatten)]
         provisioning: ProvisioningFlags,
     },
@@ -234,6 +237,7 @@ impl DiskCommand {
                 host,
                 label: VmLabel { vm },
                 from,
+                snapshot,
                 provisioning,
             } => {
                 let request = CreateDisk {
@@ -242,6 +246,7 @@ impl DiskCommand {
                     host,
                     vm,
                     from,
+                    snapshot,
                     provisioning: provisioning.into(),
                 };
                 let creation = client.create_disk(&request);

@@ -19,6 +19,7 @@ mod rebalance;
 mod registry;
 mod revocation;
 mod rollouts;
+mod snapshots;
 mod tls;
 mod top;
 mod upgrades;
@@ -71,6 +72,9 @@ pub(crate) enum OperatorCommand {
     /// Export one instant of a disk or a VM, with the blocks changed since an earlier one
     #[command(subcommand)]
     Backup(backups::BackupCommand),
+    /// Keep instants of a disk or a VM, to read or to copy later
+    #[command(subcommand)]
+    Snapshot(snapshots::SnapshotCommand),
     /// Promote the standbys of a failed host's disks, fence its guests, and restart its VMs elsewhere
     Failover(failover::FailOver),
     /// Follow and finish an upgrade of the controllers and agents
@@ -101,6 +105,7 @@ impl OperatorCommand {
             Self::Evacuation(command) => command.run(client, output).await,
             Self::Rebalance(command) => command.run(client, output).await,
             Self::Standby(command) => command.run(client, output).await,
+            Self::Snapshot(command) => command.run(client, output).await,
             Self::Backup(command) => command.run(client, output).await,
             Self::Failover(command) => command.run(client, output).await,
             Self::Upgrade(command) => command.run(client, output).await,

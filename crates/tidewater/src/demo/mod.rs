@@ -180,6 +180,7 @@ async fn boot(
         host: Some(host),
         vm: None,
         from: None,
+        snapshot: None,
         provisioning: Default::default(),
     };
     let uri = client.create_disk(&request).await?.attach_uri;

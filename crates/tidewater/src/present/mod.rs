@@ -13,6 +13,7 @@ mod moves;
 mod rebalancings;
 mod rollouts;
 mod slowness;
+pub(crate) mod snapshots;
 mod upgrades;
 mod vms;
 

@@ -7,10 +7,12 @@ pub(crate) mod creation;
 mod deletion;
 pub(crate) mod force_start;
 mod in_use;
+mod instants;
 pub(crate) mod io;
 pub(crate) mod names;
 pub(crate) mod recovery;
 pub(crate) mod resizing;
+pub(crate) mod snapshots;
 pub(crate) mod verification;
 
 use axum::Json;

@@ -94,6 +94,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         examined_for: None,
         was_retired_whole: false,
         forgoes_blocks: false,
+        snapshots: Default::default(),
         holds_instant: None,
         cannot_open: false,
         is_unreadable: false,

@@ -4,29 +4,22 @@
 //! then records who exports it. No id is used twice, so an attempt that is still running somewhere cannot
 //! change what an operator has been given.
 
-use std::time::Duration;
-
 use axum::extract::State;
 use axum::{Extension, Json};
 use tidewater_api::agent::{BackupExport, HostTask};
 use tidewater_api::{BackupDisk, BackupSubject, BeginBackup, BegunBackup, backup_export};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{BackupChange, BackupId, Change, DiskRecord, VmBackup};
-use tidewater_policy::{changes, checks, disks, views, vms};
+use tidewater_policy::{changes, disks, views};
 
-use super::{records_of, revise_each};
+use super::revise_each;
 use crate::controller::{Caller, Controller};
-use crate::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::http::disks::instants::{self, ATTEMPTS_MAX};
 use crate::http::reply::{Reply, Shared};
 
 /// How much overwritten data an export may keep, unless the request says otherwise. It is a judgement.
 /// If all of it is in scattered blocks, its index takes about 200 MB of memory.
 const PINNED_BYTES_MAX: u64 = 16 << 30;
-/// How many attempts a request gets. A handoff or a restart of an agent makes one fail.
-const ATTEMPTS_MAX: usize = 3;
-/// How long the disks of a VM may be on different hosts before a request is refused. They are so for a
-/// moment whenever the VM is moved.
-const SPLIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A backup whose instant has been taken, and that the records still list as beginning.
 struct Taken {
@@ -76,24 +69,17 @@ pub(super) async fn begin_backup(
 
 /// Makes attempts until one has taken the instant. One that fails is removed from the records.
 async fn take(controller: &Controller, caller: &Caller, request: &BeginBackup) -> ApiResult<Taken> {
-    // These steps are made anew by each try of the request.
-    let step = Caller {
-        is_retry: false,
-        ..caller.without_request()
-    };
+    let step = instants::step_of(caller);
     let mut attempts = 0;
     loop {
         attempts += 1;
         let id = changes::new_backup_id();
-        let is_together = |cluster: &Cluster| {
-            records_of(cluster, &request.of).map_or(true, |records| has_one_owner(&records))
-        };
-        controller.wait_at_most(SPLIT_TIMEOUT, is_together).await;
+        instants::await_one_owner(controller, &request.of).await;
         let listed = controller.decide(&step, |cluster| {
             if !caller.may_act(cluster) {
                 return Err(ApiError::unavailable("another try has come first"));
             }
-            let records = check(cluster, request)?;
+            let records = instants::check(cluster, &request.of, "back up")?;
             let begin = BackupChange::Begin {
                 id,
                 name: request.name.clone(),
@@ -134,68 +120,17 @@ async fn take(controller: &Controller, caller: &Caller, request: &BeginBackup) -
     }
 }
 
-/// Returns the records of the disks to back up, if their owner can be asked to.
-fn check(cluster: &Cluster, request: &BeginBackup) -> ApiResult<Vec<DiskRecord>> {
-    let records = records_of(cluster, &request.of)?;
-    if let Some(lost) = records.iter().find(|record| cluster.is_owner_lost(record)) {
-        return Err(ApiError::conflict(format!(
-            "cannot back up {}: {} does not serve it. `tidewater disk show {0}` says why",
-            lost.name, lost.owner.host
-        )));
-    }
-    for record in &records {
-        if let Some(why) = vms::why_guest_differs(cluster, record) {
-            return Err(ApiError::conflict(format!(
-                "cannot back up {}: {why}",
-                record.name
-            )));
-        }
-    }
-    if !has_one_owner(&records) {
-        return Err(ApiError::conflict(
-            "the VM's disks are on several hosts, which cannot take one instant together. Bring them \
-             to one host with `tidewater vm move`, or back up each disk by itself",
-        ));
-    }
-    expect_responsive_owners(cluster, &records)?;
-    Ok(records)
-}
-
-fn expect_responsive_owners(cluster: &Cluster, records: &[DiskRecord]) -> ApiResult<()> {
-    (records.iter()).try_for_each(|record| checks::expect_responsive(cluster, &record.owner))
-}
-
-fn has_one_owner(records: &[DiskRecord]) -> bool {
-    (records.iter()).all(|record| record.owner.host == records[0].owner.host)
-}
-
 /// Has the host that owns the disks take the instant, and returns an export for each of `records`.
 async fn ask_owner(
     controller: &Controller,
     records: &[DiskRecord],
     id: BackupId,
 ) -> ApiResult<Vec<BackupExport>> {
-    let host = &records[0].owner.host;
-    let refuse =
-        |why: &str| ApiError::conflict(format!("cannot begin the backup on {host}: {why}"));
     let owners = records.iter().map(|record| record.owner.copy).collect();
-    let host_task = HostTaskHandle::new(controller, host, HostTask::BeginBackup { id, owners })
-        .ok_or_else(|| refuse("it is busy with too many other tasks. Try again later"))?;
-    let is_interrupted = |cluster: &Cluster| {
-        records.iter().any(|before| {
-            let now = cluster.catalog.disks.get(&before.id);
-            now.is_none_or(|now| now.owner != before.owner || cluster.is_owner_lost(now))
-        })
-    };
-    let outcome = controller.until(|cluster| match host_task.state(cluster) {
-        HostTaskState::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
-        HostTaskState::Running if is_interrupted(cluster) => {
-            Some(Err(refuse("it no longer serves")))
-        }
-        HostTaskState::Running => expect_responsive_owners(cluster, records).err().map(Err),
-        HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),
-    });
-    let exports = outcome.await?.exports;
+    let task = HostTask::BeginBackup { id, owners };
+    let exports = instants::ask_owner(controller, records, task, "begin the backup")
+        .await?
+        .exports;
     // An operator must not be sent to a host that has no part in the disk.
     let is_plausible = |(record, export): (&DiskRecord, &BackupExport)| {
         export.exporter == record.owner
@@ -203,6 +138,9 @@ async fn ask_owner(
     };
     match exports.len() == records.len() && records.iter().zip(&exports).all(is_plausible) {
         true => Ok(exports),
-        false => Err(refuse("the disk's copies have changed meanwhile")),
+        false => Err(ApiError::conflict(format!(
+            "cannot begin the backup on {}: the disk's copies have changed meanwhile",
+            records[0].owner.host
+        ))),
     }
 }

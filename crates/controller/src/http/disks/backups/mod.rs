@@ -6,13 +6,12 @@ mod end;
 use axum::Json;
 use axum::extract::{Path, State};
 use futures_util::future::join_all;
-use tidewater_api::{BackupSubject, ListedBackup, backup_export};
+use tidewater_api::{ListedBackup, backup_export};
 use tidewater_cluster::store::RegistryUpdate;
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
-use tidewater_ownership::{
-    BackupChange, BackupState, Change, CopyLocation, DiskId, DiskName, DiskRecord,
-};
-use tidewater_policy::{checks, disks, views};
+use tidewater_ownership::{BackupChange, BackupState, Change, CopyLocation, DiskId, DiskName};
+use tidewater_policy::checks::records_of;
+use tidewater_policy::{disks, views};
 use utoipa_axum::routes;
 
 use crate::http::reply::{Reply, Routes, Shared};
@@ -54,19 +53,6 @@ async fn list_backups(
         }
     });
     Ok(Json(listed.collect()))
-}
-
-/// Returns the records of the disks that `subject` stands for, by name.
-fn records_of(cluster: &Cluster, subject: &BackupSubject) -> ApiResult<Vec<DiskRecord>> {
-    let mut records = match subject {
-        BackupSubject::Disk(disk) => vec![cluster.record(disk)?.value.clone()],
-        BackupSubject::Vm(vm) => {
-            checks::expect_vm(cluster, vm)?;
-            Vec::from_iter(cluster.catalog.of_vm(vm).map(|record| record.value.clone()))
-        }
-    };
-    records.sort_by(|one, other| one.name.cmp(&other.name));
-    Ok(records)
 }
 
 /// Returns one registry update that makes each of `changes` to its disk.

@@ -1,0 +1,374 @@
+//! Tests of what the controller decides about snapshots.
+
+use tidewater_api::*;
+use tidewater_ownership::{Origin, Role, SNAPSHOTS_MAX};
+
+use crate::agent::{ALLOCATED_BYTES, SNAPSHOT_BYTES};
+use crate::cluster::{Cluster, assert_refused, name, until};
+
+on_both_registries! {
+    a_vms_snapshot_is_taken_listed_and_deleted_as_one,
+    a_snapshot_that_its_host_fails_to_take_leaves_no_trace,
+    a_snapshot_of_disks_on_two_hosts_is_refused,
+    a_restored_or_lost_registry_finds_the_snapshots_again,
+    a_deleted_snapshot_stays_deleted_on_a_standby_that_was_away,
+    the_last_holder_of_a_snapshot_stays_until_that_is_deleted,
+    a_standby_that_is_removed_stays_if_only_it_holds_a_snapshot,
+    a_namesake_has_none_of_a_deleted_disks_snapshots,
+    a_clone_has_its_snapshots_size_and_keeps_that_from_being_deleted,
+    an_evacuation_counts_the_snapshots_bytes,
+    a_host_adds_no_snapshot_to_a_disk_of_which_it_has_no_copy,
+    a_disk_with_all_its_snapshots_still_moves,
+}
+
+fn of(disk: &str, snapshot: &str) -> NamedSnapshot {
+    NamedSnapshot {
+        of: BackupSubject::Disk(name(disk)),
+        name: name(snapshot),
+    }
+}
+
+async fn take(cluster: &Cluster, disk: &str, snapshot: &str) -> Snapshot {
+    (cluster.client.create_snapshot(&of(disk, snapshot)).await).unwrap()
+}
+
+async fn delete(cluster: &Cluster, disk: &str, snapshot: &str) {
+    (cluster.client.delete_snapshot(&of(disk, snapshot)).await).unwrap();
+}
+
+/// The names of the disk's snapshots, once the cluster can say.
+async fn names(cluster: &Cluster, disk: &str) -> Vec<String> {
+    let of = BackupSubject::Disk(name(disk));
+    let listed = until(async || cluster.client.snapshots(&of).await.ok()).await;
+    Vec::from_iter(listed.iter().map(|it| it.name.to_string()))
+}
+
+/// Waits until the copies on `host` hold just this many snapshots.
+async fn until_holding(cluster: &Cluster, host: &str, count: usize) {
+    let held = || {
+        (cluster.agents[host].copies().values())
+            .map(|it| it.snapshots.held.len())
+            .sum::<usize>()
+    };
+    until(async || (held() == count).then_some(())).await;
+}
+
+/// Has the copies on `host` lose their snapshots, as a full drive makes them.
+fn lose_snapshots(cluster: &Cluster, host: &str) {
+    let mut state = cluster.agents[host].state.lock();
+    state.snapshots.clear();
+    for record in state.orders.records.clone() {
+        if let Some(copy) = state.copies.get_mut(&record.owner.copy) {
+            let given_up = Vec::from_iter(
+                (record.snapshots.taken.iter()).map(|it| (it.id, "its drive was full".to_owned())),
+            );
+            copy.snapshots =
+                tidewater_ownership::SnapshotReport::new(&record, copy.copy, &[], &given_up, 0);
+        }
+    }
+}
+
+async fn a_vms_snapshot_is_taken_listed_and_deleted_as_one(cluster: Cluster) {
+    for disk in ["root", "logs"] {
+        cluster.create_for(Some("web"), disk, "ash").await;
+    }
+    cluster.protect("root", Some("birch"), false).await;
+    let request = NamedSnapshot {
+        of: BackupSubject::Vm("web".to_owned()),
+        name: name("monday"),
+    };
+    let taken = cluster.client.create_snapshot(&request).await.unwrap();
+
+    let id = cluster.record("root").await.snapshots.taken[0].id;
+    let [logs, root] = &taken.disks[..] else {
+        panic!("{taken:?}")
+    };
+    assert_eq!(
+        logs.uri,
+        Some(format!("nbd://ash:10809/snapshot/logs/{id}"))
+    );
+    assert_eq!(root.hosts, [name("ash"), name("birch")]);
+    assert_eq!(
+        cluster.client.snapshots(&request.of).await.unwrap(),
+        [taken]
+    );
+    assert_refused(
+        cluster.client.create_snapshot(&request).await,
+        "a snapshot monday already",
+    );
+    assert_refused(
+        cluster.client.create_snapshot(&of("logs", "monday")).await,
+        "already",
+    );
+
+    cluster.client.delete_snapshot(&request).await.unwrap();
+    assert_eq!(cluster.client.snapshots(&request.of).await.unwrap(), []);
+    assert_refused(
+        cluster.client.delete_snapshot(&request).await,
+        "no snapshot monday",
+    );
+    until_holding(&cluster, "ash", 0).await;
+    until_holding(&cluster, "birch", 0).await;
+}
+
+async fn a_snapshot_that_its_host_fails_to_take_leaves_no_trace(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.agent("ash").script(|report| {
+        (report.host_tasks.iter_mut()).for_each(|(_, it)| *it = Err("its drive is full".into()));
+    });
+    assert_refused(
+        cluster.client.create_snapshot(&of("db", "monday")).await,
+        "its drive is full",
+    );
+    let snapshots = cluster.record("db").await.snapshots;
+    assert_eq!((snapshots.taken, snapshots.pending), (vec![], vec![]));
+    until_holding(&cluster, "ash", 0).await;
+}
+
+async fn a_snapshot_of_disks_on_two_hosts_is_refused(cluster: Cluster) {
+    cluster.create_for(Some("web"), "root", "ash").await;
+    cluster.create_for(Some("web"), "logs", "birch").await;
+    let request = NamedSnapshot {
+        of: BackupSubject::Vm("web".to_owned()),
+        name: name("monday"),
+    };
+    assert_refused(
+        cluster.client.create_snapshot(&request).await,
+        "several hosts",
+    );
+}
+
+async fn a_restored_or_lost_registry_finds_the_snapshots_again(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    take(&cluster, "db", "monday").await;
+    let backup = cluster.backup().await;
+    take(&cluster, "db", "tuesday").await;
+    for backup in [Some(&backup), None] {
+        cluster.restore(backup).await;
+        if backup.is_none() {
+            for host in cluster.agents.keys() {
+                until(async || cluster.client.host(&name(host)).await.ok()).await;
+            }
+        }
+        until(async || (names(&cluster, "db").await == ["monday", "tuesday"]).then_some(())).await;
+        until_holding(&cluster, "ash", 2).await;
+    }
+    cluster.until_served_by("db", "ash").await;
+    delete(&cluster, "db", "tuesday").await;
+    until_holding(&cluster, "ash", 1).await;
+}
+
+async fn a_deleted_snapshot_stays_deleted_on_a_standby_that_was_away(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    for snapshot in ["monday", "tuesday", "wednesday"] {
+        take(&cluster, "db", snapshot).await;
+    }
+    cluster.agent("birch").stop().await;
+    delete(&cluster, "db", "monday").await;
+    until_holding(&cluster, "ash", 2).await;
+    // A change drops the tombstones that are no longer needed.
+    delete(&cluster, "db", "tuesday").await;
+    cluster.start_cold().await;
+
+    cluster.agent("birch").start();
+    until_holding(&cluster, "birch", 1).await;
+    assert_eq!(names(&cluster, "db").await, ["wednesday"]);
+    // This returns once both copies have reported again.
+    take(&cluster, "db", "thursday").await;
+    assert_eq!(cluster.record("db").await.snapshots.deleted, []);
+}
+
+async fn the_last_holder_of_a_snapshot_stays_until_that_is_deleted(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    take(&cluster, "db", "monday").await;
+    cluster.agents["birch"].state.lock().misses_snapshots = true;
+    cluster.protect("db", Some("birch"), true).await;
+    let old = cluster.record("db").await.owner.copy;
+    cluster.stop_until_down("ash").await;
+    cluster.client.promote_standby(&name("db")).await.unwrap();
+    cluster.until_served_by("db", "birch").await;
+
+    let alert = until(async || cluster.alert(AlertKind::SnapshotLost).await).await;
+    assert!(
+        alert.message.contains("ash is down, and may hold monday"),
+        "{alert:?}"
+    );
+    let (db, ash) = (name("db"), name("ash"));
+    assert_refused(
+        cluster.client.discard_copy(&db, &ash).await,
+        "last to hold a snapshot",
+    );
+
+    cluster.agent("ash").start();
+    cluster.until_stale("ash", old).await;
+    if cluster.record("db").await.standby.is_none() {
+        cluster.protect("db", Some("ash"), false).await;
+    }
+    assert_eq!(cluster.record("db").await.role(old), Some(Role::Retired));
+
+    delete(&cluster, "db", "monday").await;
+    until(async || {
+        cluster
+            .alert(AlertKind::SnapshotLost)
+            .await
+            .is_none()
+            .then_some(())
+    })
+    .await;
+    cluster.client.discard_copy(&db, &ash).await.unwrap();
+}
+
+async fn a_standby_that_is_removed_stays_if_only_it_holds_a_snapshot(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    take(&cluster, "db", "monday").await;
+    let is_listed = || {
+        !cluster.agents["ash"].state.lock().orders.records[0]
+            .snapshots
+            .taken
+            .is_empty()
+    };
+    until(async || is_listed().then_some(())).await;
+    lose_snapshots(&cluster, "ash");
+    let alert = until(async || cluster.alert(AlertKind::SnapshotLost).await).await;
+    assert!(
+        alert.message.contains("birch still holds monday"),
+        "{alert:?}"
+    );
+
+    let standby = cluster.record("db").await.standby.unwrap().location.copy;
+    cluster.client.remove_standby(&name("db")).await.unwrap();
+    assert_eq!(
+        cluster.record("db").await.role(standby),
+        Some(Role::Retired)
+    );
+    let listed = cluster
+        .client
+        .snapshots(&of("db", "monday").of)
+        .await
+        .unwrap();
+    assert_eq!(listed[0].disks[0].hosts, [name("birch")]);
+}
+
+async fn a_namesake_has_none_of_a_deleted_disks_snapshots(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    take(&cluster, "db", "monday").await;
+    // The owner's copy is kept, with its snapshot.
+    cluster.stop_until_down("ash").await;
+    cluster.client.force_delete_disk(&name("db")).await.unwrap();
+    cluster.create("db", "birch").await;
+    cluster.agent("ash").start();
+    cluster.start_cold().await;
+    cluster.until_settled().await;
+    until(async || cluster.alert(AlertKind::CopyKept).await).await;
+
+    assert!(names(&cluster, "db").await.is_empty());
+    let request = clone_of("db", "monday");
+    assert_refused(
+        cluster.client.create_disk(&request).await,
+        "db has no snapshot monday",
+    );
+}
+
+fn clone_of(disk: &str, snapshot: &str) -> CreateDisk {
+    CreateDisk {
+        name: name("clone"),
+        size_bytes: None,
+        host: Some(name("birch")),
+        vm: None,
+        from: Some(name(disk)),
+        snapshot: Some(name(snapshot)),
+        provisioning: Default::default(),
+    }
+}
+
+async fn a_clone_has_its_snapshots_size_and_keeps_that_from_being_deleted(cluster: Cluster) {
+    let disk = cluster.create("db", "ash").await;
+    take(&cluster, "db", "monday").await;
+    (cluster
+        .client
+        .resize_disk(&disk.name, 2 * disk.size_bytes)
+        .await)
+        .unwrap();
+    let small = CreateDisk {
+        size_bytes: Some(disk.size_bytes - 512),
+        ..clone_of("db", "monday")
+    };
+    assert_refused(
+        cluster.client.create_disk(&small).await,
+        "cannot be smaller",
+    );
+
+    cluster.agents["birch"].state.lock().declines = true;
+    let request = clone_of("db", "monday");
+    let meddle = async {
+        let clone = cluster.stored_record("clone").await;
+        let id = cluster.record("db").await.snapshots.taken[0].id;
+        assert!(matches!(clone.origin, Origin::Template { snapshot, .. } if snapshot == Some(id)));
+        let deletion = cluster.client.delete_snapshot(&of("db", "monday")).await;
+        assert_refused(deletion, "clone is being copied");
+        cluster.decline_handoffs(false);
+    };
+    let (clone, ()) = tokio::join!(cluster.client.create_disk(&request), meddle);
+    assert_eq!(clone.unwrap().size_bytes, disk.size_bytes);
+    assert!(names(&cluster, "clone").await.is_empty());
+    delete(&cluster, "db", "monday").await;
+}
+
+async fn an_evacuation_counts_the_snapshots_bytes(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    for snapshot in 0..8 {
+        take(&cluster, "db", &snapshot.to_string()).await;
+    }
+    // The image would fit on birch, and the image with its snapshots would not.
+    cluster.agent("birch").script(|report| {
+        (report.capacity_bytes, report.free_bytes) = (4 * ALLOCATED_BYTES, 4 * ALLOCATED_BYTES);
+    });
+    until(async || (cluster.host("birch").await.free_bytes == 4 * ALLOCATED_BYTES).then_some(()))
+        .await;
+    let job = crate::cluster::move_to("db", "birch");
+    assert_refused(cluster.client.start_move(&job).await, "birch");
+
+    let request = serde_json::json!({ "hosts": ["ash"], "dry_run": true });
+    let plan = cluster
+        .client
+        .evacuate(&serde_json::from_value(request).unwrap())
+        .await
+        .unwrap();
+    assert_eq!(plan.bytes_remaining, ALLOCATED_BYTES + 8 * SNAPSHOT_BYTES);
+}
+
+async fn a_host_adds_no_snapshot_to_a_disk_of_which_it_has_no_copy(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.create("own", "birch").await;
+    take(&cluster, "own", "planted").await;
+    let victim = cluster.record("db").await;
+    let mut planted = cluster.record("own").await.snapshots.taken[0].clone();
+    (planted.id.0, planted.listed.generation) = (1, 0);
+    cluster.agent("birch").script(move |report| {
+        let mut lie = report.copies[0].clone();
+        lie.snapshots.forgotten = vec![planted.clone()];
+        report.copies[0] = lie.clone();
+        (lie.disk, lie.copy, lie.name) = (victim.id, victim.owner.copy, victim.name.clone());
+        report.copies.push(lie);
+    });
+    // Its word about its own disk is taken in the same step.
+    until(async || (names(&cluster, "own").await.len() == 2).then_some(())).await;
+    assert!(names(&cluster, "db").await.is_empty());
+}
+
+async fn a_disk_with_all_its_snapshots_still_moves(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    for first in (0..SNAPSHOTS_MAX).step_by(16) {
+        let names = Vec::from_iter((first..first + 16).map(|it| format!("{it:n<128}")));
+        futures_util::future::join_all(names.iter().map(|it| take(&cluster, "db", it))).await;
+    }
+    assert_refused(
+        cluster.client.create_snapshot(&of("db", "more")).await,
+        "which is 256",
+    );
+    cluster.relocate("db", "birch").await;
+    until_holding(&cluster, "birch", SNAPSHOTS_MAX).await;
+    assert_eq!(names(&cluster, "db").await.len(), SNAPSHOTS_MAX);
+}

@@ -1,0 +1,73 @@
+//! Which copies hold a disk's snapshots.
+//!
+//! Invariant: a copy that may hold a snapshot goes only while the owner or the standby is known to hold it too.
+//!
+//! Say that a disk fails over just after a snapshot, before its standby has received that. The former owner is silent, so
+//! it may hold the snapshot. It neither expires nor seeds a new standby until an operator has deleted the snapshot.
+
+use tidewater_cluster::{Cluster, may_hold_data};
+use tidewater_ownership::{CopyLocation, DiskRecord, Retired, Role, SnapshotId, SnapshotReport};
+
+use super::units;
+
+/// What the copy `at` says of its snapshots, unless it is unheard or has not been opened.
+pub(crate) fn report<'a>(cluster: &'a Cluster, at: &CopyLocation) -> Option<&'a SnapshotReport> {
+    let copy = cluster.copy_report(at).filter(|it| !it.is_unreadable)?;
+    (!cluster.is_missing(at) || cluster.is_gone(at)).then_some(())?;
+    Some(&copy.snapshots)
+}
+
+fn holds(cluster: &Cluster, at: &CopyLocation, id: SnapshotId) -> bool {
+    cluster.is_up(&at.host) && report(cluster, at).is_some_and(|it| it.holds(id))
+}
+
+/// The copies whose word about the disk's snapshots counts, the owner and the standby first. Any host can have a copy
+/// listed as found.
+pub(crate) fn copies(record: &DiskRecord) -> impl Iterator<Item = &CopyLocation> {
+    let was_found = |at: &CopyLocation| record.retired_copy(at.copy).is_some_and(|it| it.was_found);
+    let copies = record.copies().filter(|(_, role)| *role != Role::Discarded);
+    copies.map(|(at, _)| at).filter(move |at| !was_found(at))
+}
+
+/// The copies from which the snapshot can be read now.
+pub fn holders<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+    id: SnapshotId,
+) -> impl Iterator<Item = &'a CopyLocation> {
+    copies(record).filter(move |at| holds(cluster, at, id))
+}
+
+/// Whether the copy `at`, which is neither the owner nor the standby, may hold a snapshot that those are not known to hold.
+pub(crate) fn may_hold_last_snapshot(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    at: &CopyLocation,
+) -> bool {
+    let snapshots = &record.snapshots;
+    let is_needed = |id: SnapshotId| {
+        let mut survivors = (record.standby.iter().map(|it| &it.location)).chain([&record.owner]);
+        !survivors.any(|it| holds(cluster, it, id))
+            && !snapshots.deleted.iter().any(|(deleted, _)| *deleted == id)
+    };
+    // The removal of a host is an operator's word that its copies are gone.
+    if record.deleted || !cluster.catalog.hosts.contains_key(&at.host) {
+        return false;
+    }
+    match report(cluster, at) {
+        // One that is not listed may be about to be adopted.
+        Some(report) => report.held.iter().copied().any(is_needed),
+        None => snapshots.taken.iter().any(|it| is_needed(it.id)) && may_hold_data(cluster, at),
+    }
+}
+
+/// Whether `retired` may be the last to hold a snapshot, or a common point of its VM. Such a copy neither expires nor
+/// gives way, and seeds no other.
+pub(crate) fn may_hold_last_instant(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    retired: &Retired,
+) -> bool {
+    units::may_hold_last_common_point(cluster, record, retired)
+        || may_hold_last_snapshot(cluster, record, &retired.location)
+}

@@ -1,0 +1,51 @@
+//! The alert for the snapshots that a disk's owner or standby lacks.
+
+use tidewater_api::AlertKind;
+use tidewater_cluster::Cluster;
+use tidewater_ownership::{HostName, Role};
+
+use crate::facts::snapshots::{copies, holders, may_hold_last_snapshot};
+use crate::firing::Firing;
+
+/// Alerts on each copy on `host` that has lost listed snapshots. The alert lasts until an operator deletes those.
+pub(super) fn check_snapshots(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
+    let Some(status) = cluster.host_status(host) else {
+        return;
+    };
+    for copy in (status.snapshot_troubles.iter()).filter_map(|copy| status.copies.get(copy)) {
+        let Some(record) = cluster.catalog.disks.get(&copy.disk) else {
+            continue;
+        };
+        let is_own = |(at, role): (&tidewater_ownership::CopyLocation, Role)| {
+            (at.copy, &at.host) == (copy.copy, host) && matches!(role, Role::Owner | Role::Standby)
+        };
+        let mut lost =
+            (copy.snapshots.lost.iter()).filter_map(|(id, why)| Some((record.snapshot(*id)?, why)));
+        let Some((first, why)) = lost.next().filter(|_| record.copies().any(is_own)) else {
+            continue;
+        };
+        let (disk, name) = (&record.name, &first.name);
+        let others = match lost.count() {
+            0 => String::new(),
+            count => format!(", and {count} more"),
+        };
+        let is_unheard =
+            |at: &&_| **at != record.owner && may_hold_last_snapshot(cluster, record, at);
+        let unheard = copies(record)
+            .filter(|at| !cluster.is_up(&at.host))
+            .find(is_unheard);
+        let remedy = match (holders(cluster, record, first.id).next(), unheard) {
+            (Some(at), _) => format!(
+                "{} still holds {name}, and `tidewater snapshot list {disk}` gives its export there",
+                at.host
+            ),
+            (None, Some(at)) => format!("{} is down, and may hold {name}", at.host),
+            (None, None) => format!("No host is known to hold {name}"),
+        };
+        let message = format!(
+            "the copy of {disk} on {host} lacks the snapshot {name}{others}, because {why}. {remedy}. To give it \
+             up, run `tidewater snapshot delete {disk} --name {name}`"
+        );
+        firing.about_disk(AlertKind::SnapshotLost, record, host, message);
+    }
+}
