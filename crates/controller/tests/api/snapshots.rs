@@ -13,6 +13,7 @@ on_both_registries! {
     a_restored_or_lost_registry_finds_the_snapshots_again,
     a_deleted_snapshot_stays_deleted_on_a_standby_that_was_away,
     the_last_holder_of_a_snapshot_stays_until_that_is_deleted,
+    a_failed_owner_seeds_the_new_standby_if_its_heir_has_every_snapshot,
     a_standby_that_is_removed_stays_if_only_it_holds_a_snapshot,
     a_namesake_has_none_of_a_deleted_disks_snapshots,
     a_clone_has_its_snapshots_size_and_keeps_that_from_being_deleted,
@@ -202,9 +203,6 @@ async fn the_last_holder_of_a_snapshot_stays_until_that_is_deleted(mut cluster: 
 
     cluster.agent("ash").start();
     cluster.until_stale("ash", old).await;
-    if cluster.record("db").await.standby.is_none() {
-        cluster.protect("db", Some("ash"), false).await;
-    }
     assert_eq!(cluster.record("db").await.role(old), Some(Role::Retired));
 
     delete(&cluster, "db", "monday").await;
@@ -217,6 +215,25 @@ async fn the_last_holder_of_a_snapshot_stays_until_that_is_deleted(mut cluster: 
     })
     .await;
     cluster.client.discard_copy(&db, &ash).await.unwrap();
+}
+
+async fn a_failed_owner_seeds_the_new_standby_if_its_heir_has_every_snapshot(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    take(&cluster, "db", "monday").await;
+    let old = cluster.record("db").await.owner.copy;
+    cluster.stop_until_down("ash").await;
+    cluster.client.promote_standby(&name("db")).await.unwrap();
+
+    until(async || {
+        cluster
+            .record("db")
+            .await
+            .role(old)
+            .filter(|it| *it == Role::Discarded)
+    })
+    .await;
+    assert_eq!(cluster.alert(AlertKind::SnapshotLost).await, None);
 }
 
 async fn a_standby_that_is_removed_stays_if_only_it_holds_a_snapshot(cluster: Cluster) {

@@ -69,6 +69,10 @@ impl DiskRecord {
         self.advance(from, lost_writes)?;
         let former_owner = self.owner.copy;
         let ended = self.hand_over(id, copy, from, MoveStats::default(), now)?;
+        if !self.snapshots.taken.is_empty() {
+            // Only the reports show whether the standby had received them. The former owner becomes a seed once they do.
+            self.retired_mut(former_owner)?.discard = false;
+        }
         if is_provisional {
             // The former owner has not confirmed that its standby was still in sync.
             let retired = self.retired_mut(former_owner)?;
