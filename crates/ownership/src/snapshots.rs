@@ -92,8 +92,8 @@ pub enum SnapshotChange {
 /// What one copy reports of its snapshots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SnapshotReport {
-    /// The record that the copy has acted on wholly. It has released all that this disowns, and is neither taking nor
-    /// receiving any that this does not want. It is absent if that record says nothing of snapshots.
+    /// The record that the copy has acted on wholly. It has released all that this disowns, and will come to hold
+    /// none that this does not want. It is absent if that record says nothing of snapshots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub as_of: Option<RecordMark>,
     /// The snapshots that the copy holds whole and durably, in the order of their ids.
@@ -111,9 +111,9 @@ pub struct SnapshotReport {
 }
 
 impl SnapshotReport {
-    /// The report of `copy`, which has acted on `record`, holds `stored` in `bytes`, and has `given_up` others.
+    /// The report of `copy`, which has acted on `record` if on any, holds `stored` in `bytes`, and has `given_up` others.
     pub fn new(
-        record: &DiskRecord,
+        record: Option<&DiskRecord>,
         copy: CopyId,
         stored: &[Snapshot],
         given_up: &[(SnapshotId, String)],
@@ -121,6 +121,13 @@ impl SnapshotReport {
     ) -> Self {
         let mut held = Vec::from_iter(stored.iter().map(|it| it.id));
         held.sort_unstable();
+        let Some(record) = record else {
+            return Self {
+                held,
+                bytes,
+                ..Self::default()
+            };
+        };
         let lacking =
             (record.snapshots.taken.iter()).filter(|it| held.binary_search(&it.id).is_err());
         // Only replicas are sent snapshots.

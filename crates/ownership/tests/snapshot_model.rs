@@ -109,7 +109,7 @@ impl Copy {
     }
 
     fn report(&self, index: usize) -> SnapshotReport {
-        SnapshotReport::new(&self.record, CopyId(index as u64), &self.held, &[], 0)
+        SnapshotReport::new(Some(&self.record), CopyId(index as u64), &self.held, &[], 0)
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_api::agent::{HostTask, ScrubSlice, Verified};
 use tidewater_mirror::VerifyMode;
-use tidewater_ownership::{BackupId, CopyId, DiskId};
+use tidewater_ownership::{BackupId, CopyId, DiskId, SnapshotId};
 use tidewater_volume::{CommonPoint, WriteOp, pieces, unblock};
 
 use crate::context::Holder;
@@ -26,8 +26,6 @@ enum HostTaskError {
     OwnerNotHere,
     #[error("its copy is not open; try again")]
     CopyNotOpen,
-    #[error("this agent cannot keep snapshots")]
-    NoSnapshots,
     #[error("its standbys have no point in common")]
     NoCommonPoint,
     #[error("some of its standbys cannot be opened")]
@@ -38,6 +36,8 @@ enum HostTaskError {
     Verify(#[from] VerifyError),
     #[error(transparent)]
     Backup(#[from] BackupError),
+    #[error(transparent)]
+    Snapshot(#[from] copy::SnapshotError),
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -66,7 +66,7 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::GuestStats(disk) => Ok(guest_stats(&host, disk)),
         HostTask::BeginBackup { id, owners } => begin_backup(&host, id, &owners).await,
         HostTask::CheckBackup(copy, id) => check_backup(&host, copy, id).await,
-        HostTask::TakeSnapshot { .. } => Err(HostTaskError::NoSnapshots),
+        HostTask::TakeSnapshot { id, owners } => take_snapshot(&host, id, &owners).await,
         HostTask::CloseBackup(copy, id) => close_backup(&host, copy, id).await,
     };
     if let Some(slot) = host.host_tasks.lock().get_mut(&id) {
@@ -187,6 +187,18 @@ async fn begin_backup(
     let owners = owners.ok_or(HostTaskError::CopyNotOpen)?;
     Ok(Verified {
         exports: copy::begin_backup(owners, id).await?,
+        ..Verified::default()
+    })
+}
+
+async fn take_snapshot(
+    host: &Host,
+    id: SnapshotId,
+    owners: &[CopyId],
+) -> Result<Verified, HostTaskError> {
+    let owners: Option<Vec<_>> = owners.iter().map(|copy| host.copy(*copy)).collect();
+    Ok(Verified {
+        snapshots: copy::take_snapshot(owners.ok_or(HostTaskError::CopyNotOpen)?, id).await?,
         ..Verified::default()
     })
 }

@@ -113,7 +113,7 @@ impl LocalCopy {
                 && last_frame_at.is_none_or(|at| at.elapsed() >= OWNER_SILENT_AFTER),
             was_retired_whole: volume.was_retired_whole(),
             forgoes_blocks: volume.image().forgoes_blocks(),
-            snapshots: Default::default(),
+            snapshots: self.snapshot_report(),
             holds_instant: Some(self.holds_instant()),
             cannot_open: false,
             is_unreadable: false,

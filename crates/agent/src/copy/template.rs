@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_device::{BlockDevice, Reply, Request};
 use tidewater_mirror::Class;
-use tidewater_ownership::{DiskRecord, Epoch};
+use tidewater_ownership::{DiskRecord, Epoch, Origin};
 use tidewater_transport::Connection;
 use tidewater_volume::{FrozenView, unblock};
 use tokio::time::sleep;
@@ -33,6 +33,8 @@ pub(crate) enum FreezeError {
     #[error(transparent)]
     Device(#[from] tidewater_device::Error),
     #[error(transparent)]
+    Snapshot(#[from] super::SnapshotError),
+    #[error(transparent)]
     Io(#[from] io::Error),
 }
 
@@ -45,8 +47,19 @@ pub(crate) struct FrozenTemplate {
 }
 
 impl FrozenTemplate {
-    /// Takes an instant that has every write which was acknowledged before the call.
-    pub(crate) async fn take(copy: Arc<LocalCopy>) -> Result<Self, FreezeError> {
+    /// Opens the snapshot that the disk of `new` is to be made from. If it names none, this takes an instant that has every
+    /// write which was acknowledged before the call.
+    pub(crate) async fn take(copy: Arc<LocalCopy>, new: &DiskRecord) -> Result<Self, FreezeError> {
+        if let Origin::Template {
+            snapshot: Some(id), ..
+        } = new.origin
+        {
+            return Ok(Self {
+                frozen_view: copy.open_snapshot(id).await?,
+                _lent: Arc::clone(&copy.lent),
+                copy,
+            });
+        }
         // The saved blocks are bounded by the disk's size, and by the free space.
         let open = move || {
             let frozen_view = copy.volume.open_view_if_serving(u64::MAX)?;
@@ -100,7 +113,7 @@ pub(crate) async fn lend_template(
     mut connection: Connection,
 ) -> io::Result<()> {
     let (context, drive) = (Arc::clone(&copy.context), copy.thread_group);
-    let frozen = match FrozenTemplate::take(copy).await {
+    let frozen = match FrozenTemplate::take(copy, &new).await {
         Ok(frozen) => frozen,
         Err(error) => {
             let refusal = PeerResponse::Refused(error.to_string());

@@ -19,6 +19,7 @@ pub(crate) mod remote_clients;
 mod runs;
 pub(crate) mod second_writers;
 mod silence;
+mod snapshot;
 mod sockets;
 mod unix;
 

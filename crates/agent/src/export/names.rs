@@ -2,15 +2,15 @@
 
 use std::str::FromStr;
 
-use tidewater_api::{BACKUP_EXPORTS, UPLOAD_EXPORTS};
+use tidewater_api::{BACKUP_EXPORTS, SNAPSHOT_EXPORTS, UPLOAD_EXPORTS};
 use tidewater_nbd::Refusal;
-use tidewater_ownership::{AttachmentNumber, BackupId, DiskId, DiskName, WriteSession};
+use tidewater_ownership::{AttachmentNumber, BackupId, DiskId, DiskName, SnapshotId, WriteSession};
 
 /// Begins the name of every export that follows its disk to the current owner.
 pub(super) const FOLLOW: &str = "follow/";
 
 /// A parsed export name: `DISK`, `follow/DISK`, `follow/DISK@WRITE_SESSION/ATTACHMENT`,
-/// `backup/DISK/ID` or `upload/DISK/ID`.
+/// `backup/DISK/ID`, `snapshot/DISK/ID` or `upload/DISK/ID`.
 #[derive(Debug)]
 pub(super) struct ExportName {
     pub disk: DiskName,
@@ -24,6 +24,8 @@ pub(super) struct ExportName {
     pub backup: Option<BackupId>,
     /// The new disk whose first contents the export takes.
     pub upload: Option<DiskId>,
+    /// The snapshot that the export shows.
+    pub snapshot: Option<SnapshotId>,
 }
 
 impl ExportName {
@@ -35,6 +37,7 @@ impl ExportName {
             attachment: None,
             backup: None,
             upload: None,
+            snapshot: None,
         })
     }
 }
@@ -56,6 +59,13 @@ impl FromStr for ExportName {
         {
             return Ok(Self {
                 upload: Some(parse(id)?),
+                ..Self::plain(disk)?
+            });
+        }
+        let of_snapshot = name.strip_prefix(SNAPSHOT_EXPORTS);
+        if let Some((disk, id)) = of_snapshot.and_then(|rest| rest.split_once('/')) {
+            return Ok(Self {
+                snapshot: Some(parse(id)?),
                 ..Self::plain(disk)?
             });
         }

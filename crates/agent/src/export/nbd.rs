@@ -76,7 +76,11 @@ impl Export {
             Kind::Follow(proxy) if proxy.requester() == Requester::Plain => {
                 proxy.set_seat(seat(proxy.record().id))
             }
-            Kind::Follow(_) | Kind::Frozen(_) | Kind::Backup(_) | Kind::Upload(_) => {}
+            Kind::Follow(_)
+            | Kind::Frozen(_)
+            | Kind::Backup(_)
+            | Kind::Snapshot(_)
+            | Kind::Upload(_) => {}
         }
     }
 
@@ -85,7 +89,7 @@ impl Export {
         match &self.kind {
             Kind::Own(own) => own.ask(),
             Kind::Follow(proxy) => proxy.ask().await,
-            Kind::Frozen(_) | Kind::Backup(_) | Kind::Upload(_) => Some(None),
+            Kind::Frozen(_) | Kind::Backup(_) | Kind::Snapshot(_) | Kind::Upload(_) => Some(None),
         }
     }
 
@@ -102,6 +106,7 @@ enum Kind {
     Frozen(FrozenDevice),
     Backup(BackupDevice),
     Upload(UploadDevice),
+    Snapshot(super::snapshot::SnapshotDevice),
     Follow(Follower),
 }
 
@@ -133,6 +138,7 @@ impl tidewater_nbd::Exports for Exports {
             attachment,
             backup,
             upload,
+            snapshot,
         } = export.parse()?;
         let client = peer
             .identity()
@@ -151,6 +157,15 @@ impl tidewater_nbd::Exports for Exports {
         } else if let Some(id) = upload {
             let (device, group) = self.find_upload(&name, id, peer)?;
             (Kind::Upload(device), group)
+        } else if let Some(id) = snapshot {
+            let starting = || {
+                Refusal::Unavailable(format!(
+                    "{name} is not ready here; is a controller in reach?"
+                ))
+            };
+            let opened = timeout(TIMEOUT, self.open_snapshot(&name, id, peer)).await;
+            let (device, group) = opened.map_err(|_| starting())??;
+            (Kind::Snapshot(device), group)
         } else if follows {
             let (proxy, entered) = self.follow(&name, write_session, attachment, peer).await?;
             presence = entered;
@@ -168,13 +183,19 @@ impl tidewater_nbd::Exports for Exports {
         };
         let requester = match &kind {
             Kind::Follow(proxy) => proxy.requester(),
-            Kind::Own(_) | Kind::Frozen(_) | Kind::Backup(_) | Kind::Upload(_) => Requester::Plain,
+            Kind::Own(_)
+            | Kind::Frozen(_)
+            | Kind::Backup(_)
+            | Kind::Snapshot(_)
+            | Kind::Upload(_) => Requester::Plain,
         };
         let disk = match &kind {
             Kind::Follow(proxy) => proxy.record().id,
             Kind::Own(own) => own.disk(),
             // No guest writes these, so their order does not matter.
-            Kind::Frozen(_) | Kind::Backup(_) | Kind::Upload(_) => DiskId::nil(),
+            Kind::Frozen(_) | Kind::Backup(_) | Kind::Snapshot(_) | Kind::Upload(_) => {
+                DiskId::nil()
+            }
         };
         let export = Export {
             kind,
@@ -241,7 +262,7 @@ impl Exports {
         named.min_by_key(|(disk, _)| disk.deleted.is_cancelled())
     }
 
-    fn admit(&self, peer: &Peer, record: &DiskRecord) -> Result<(), Refusal> {
+    pub(super) fn admit(&self, peer: &Peer, record: &DiskRecord) -> Result<(), Refusal> {
         admit(&self.0.context, peer.identity(), record).map_err(Refusal::Forbidden)
     }
 
@@ -520,6 +541,7 @@ macro_rules! on_any {
             Kind::Frozen($device) => $call,
             Kind::Backup($device) => $call,
             Kind::Upload($device) => $call,
+            Kind::Snapshot($device) => $call,
             Kind::Follow($device) => $call,
         }
     };

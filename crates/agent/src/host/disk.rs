@@ -499,14 +499,9 @@ impl Disk {
             }
             Origin::Upload { data_bytes } => self.receive_upload(record, data_bytes).await,
             Origin::Qcow2 { path } => self.convert_qcow2(record, path).await,
-            Origin::Template {
-                snapshot: Some(_), ..
-            } => Err(StoreError::SourceGone),
-            Origin::Template {
-                disk,
-                name,
-                snapshot: None,
-            } => self.copy_template(record, disk, name, find).await,
+            Origin::Template { disk, name, .. } => {
+                self.copy_template(record, disk, name, find).await
+            }
             Origin::Recovery { from } | Origin::CommonPoint { from, .. } => {
                 let source = find.once_opened(from).await.ok_or(StoreError::SourceGone)?;
                 let mut held = None;

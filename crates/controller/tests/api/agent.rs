@@ -300,7 +300,7 @@ impl State {
                 stored.extend(new);
                 stored.retain(|it| !record.disowns_snapshot(it));
                 let bytes = stored.len() as u64 * SNAPSHOT_BYTES;
-                copy.snapshots = SnapshotReport::new(record, copy.copy, stored, &[], bytes);
+                copy.snapshots = SnapshotReport::new(Some(record), copy.copy, stored, &[], bytes);
             }
         }
         // The host carries on with what it knows of the disks that are not settled.

@@ -63,8 +63,13 @@ fn lose_snapshots(cluster: &Cluster, host: &str) {
             let given_up = Vec::from_iter(
                 (record.snapshots.taken.iter()).map(|it| (it.id, "its drive was full".to_owned())),
             );
-            copy.snapshots =
-                tidewater_ownership::SnapshotReport::new(&record, copy.copy, &[], &given_up, 0);
+            copy.snapshots = tidewater_ownership::SnapshotReport::new(
+                Some(&record),
+                copy.copy,
+                &[],
+                &given_up,
+                0,
+            );
         }
     }
 }

@@ -125,6 +125,7 @@ pub(crate) fn start(
         standby_seed: SeedSlot::default(),
         plain_group: Default::default(),
         backups: OpenBackups::default(),
+        snapshots: Default::default(),
         lent: Arc::default(),
         verifications: watch::Sender::default(),
         differed_in: None.into(),
@@ -192,6 +193,7 @@ impl CopyTask {
                 attachments::keep_enforced(&copy),
                 backups::keep_shared(&copy),
                 backups::keep_history(&copy),
+                super::snapshots::keep_current(&copy),
                 super::checksums::keep_checked(&copy),
                 async {
                     copy.context.await_version(Version::STAMPED_LOGS).await;

@@ -157,7 +157,7 @@ impl Template {
                 .copy(owner.copy)
                 .ok_or_else(|| unreadable("its copy is not open"))?;
             return Ok(Frozen::Local {
-                frozen: FrozenTemplate::take(copy).await.map_err(unreadable)?,
+                frozen: FrozenTemplate::take(copy, new).await.map_err(unreadable)?,
                 // A thick template must keep its blocks to itself.
                 can_share: (!template.provisioning.is_thick()).into(),
             });

@@ -1,0 +1,163 @@
+//! Takes a copy's snapshots, releases those that its record disowns, and reports on both.
+//!
+//! Invariant: a copy that reports a record as acted on holds no snapshot which that disowns, and never will.
+//!
+//! Say that an attempt is deleted while the owner still takes it. Taking and releasing share a lock, and a snapshot is taken only
+//! if the newest record wants it. So either it is never taken, or it is released before that record is reported.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_ownership::{DiskName, DiskRecord, Snapshot, SnapshotId, SnapshotReport};
+use tidewater_volume::{FrozenView, Volume, unblock};
+use tokio::time::{sleep, timeout};
+
+use super::handle::LocalCopy;
+
+/// How long an owner may take to learn of a snapshot and to be serving. It is a judgement, which allows for a
+/// restart of the agent or a handoff that is given up.
+const SERVING_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why a snapshot could not be taken or opened. The operator sees these messages.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SnapshotError {
+    #[error("the owner of {0} is not serving it")]
+    NotServing(DiskName),
+    #[error("the snapshot has been deleted")]
+    Deleted,
+    #[error("this copy does not hold the snapshot")]
+    NotHeld,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What one copy has done about its record's snapshots.
+#[derive(Debug, Default)]
+pub(crate) struct SnapshotKeeper {
+    /// Held while the copy comes to hold a snapshot, or releases any.
+    changing: tokio::sync::Mutex<()>,
+    acted_on: Mutex<Option<Arc<DiskRecord>>>,
+}
+
+/// Takes one instant of the disks that `owners` serve, and keeps it as their pending snapshot `id`.
+pub(crate) async fn take_snapshot(
+    mut owners: Vec<Arc<LocalCopy>>,
+    id: SnapshotId,
+) -> Result<Vec<Snapshot>, SnapshotError> {
+    let order = Vec::from_iter(owners.iter().map(|it| it.id()));
+    // All tasks take the locks in one order.
+    owners.sort_by_key(|it| it.id());
+    owners.dedup_by_key(|it| it.id());
+    for copy in &owners {
+        copy.await_order(id).await?;
+    }
+    let mut locks = Vec::new();
+    for copy in &owners {
+        locks.push(copy.snapshots.changing.lock().await);
+    }
+    // An agent that has restarted is given the task again.
+    if !owners.iter().all(|it| it.stored_snapshot(id).is_some()) {
+        let parts = owners.iter().map(|copy| {
+            let record = copy.record_cache.record().ok_or(SnapshotError::Deleted)?;
+            let pending = record.snapshots.pending.iter().find(|it| it.id == id);
+            Ok((
+                Arc::clone(&copy.volume),
+                pending.ok_or(SnapshotError::Deleted)?.clone(),
+            ))
+        });
+        let parts = parts.collect::<Result<Vec<_>, SnapshotError>>()?;
+        unblock(move || Volume::take_snapshots(&parts)).await?;
+    }
+    drop(locks);
+    for copy in &owners {
+        // An owner whose sync standby has replaced it may hold writes that the disk never had.
+        (copy.volume.wait_for_standby(false).await).map_err(io::Error::other)?;
+    }
+    let stored = |wanted| {
+        owners
+            .iter()
+            .find(|it| it.id() == wanted)?
+            .stored_snapshot(id)
+    };
+    (order.into_iter().map(stored).collect::<Option<_>>()).ok_or(SnapshotError::NotHeld)
+}
+
+/// Releases the snapshots that the copy's record disowns, for as long as the copy is open.
+pub(super) async fn keep_current(copy: &LocalCopy) {
+    let mut records = copy.record_cache.subscribe();
+    loop {
+        records.mark_unchanged();
+        match copy.release_disowned().await {
+            Ok(()) if records.changed().await.is_err() => return,
+            Ok(()) => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot release a snapshot; will try again");
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+impl LocalCopy {
+    /// Waits until this copy serves under a record that wants the snapshot `id`. That record was made after the operator's
+    /// command began, so the copy has every write that was acknowledged before then.
+    async fn await_order(&self, id: SnapshotId) -> Result<(), SnapshotError> {
+        let mut records = self.record_cache.subscribe();
+        let is_ready = async {
+            let listed =
+                records.wait_for(|it| it.as_ref().is_some_and(|it| it.record.wants_snapshot(id)));
+            let owner = listed
+                .await
+                .ok()
+                .and_then(|it| Some(it.as_ref()?.record.owner.copy));
+            owner == Some(self.id()) && self.volume.gate().decided().await
+        };
+        match timeout(SERVING_TIMEOUT, is_ready).await {
+            Ok(true) => Ok(()),
+            Ok(false) | Err(_) => Err(SnapshotError::NotServing(self.disk_name())),
+        }
+    }
+
+    fn stored_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
+        self.volume.snapshots().into_iter().find(|it| it.id == id)
+    }
+
+    async fn release_disowned(&self) -> io::Result<()> {
+        let _changing = self.snapshots.changing.lock().await;
+        let Some(record) = self.record_cache.record() else {
+            return Ok(());
+        };
+        if (self.volume.snapshots().iter()).any(|it| record.disowns_snapshot(it)) {
+            let (volume, record) = (Arc::clone(&self.volume), Arc::clone(&record));
+            unblock(move || volume.release_snapshots(|it| record.disowns_snapshot(it))).await?;
+            self.context.report_due.notify_one();
+        }
+        *self.snapshots.acted_on.lock() = Some(record);
+        Ok(())
+    }
+
+    pub(super) fn snapshot_report(&self) -> SnapshotReport {
+        let (volume, record) = (&self.volume, self.snapshots.acted_on.lock().clone());
+        let (stored, bytes) = (volume.snapshots(), volume.snapshot_bytes());
+        SnapshotReport::new(
+            record.as_deref(),
+            self.id(),
+            &stored,
+            &volume.lost_snapshots(),
+            bytes,
+        )
+    }
+
+    /// Opens the snapshot `id` for reading.
+    pub(crate) async fn open_snapshot(
+        &self,
+        id: SnapshotId,
+    ) -> Result<Arc<FrozenView>, SnapshotError> {
+        let volume = Arc::clone(&self.volume);
+        let view = unblock(move || volume.open_snapshot(id)).await?;
+        view.ok_or(SnapshotError::NotHeld)
+    }
+}
