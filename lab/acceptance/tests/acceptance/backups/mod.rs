@@ -1,7 +1,8 @@
-//! Backups, as libnbd and QEMU's tools read them.
+//! Backups and snapshots, as libnbd and QEMU's tools read them.
 
 mod chains;
 mod exports;
+mod snapshots;
 mod vms;
 
 use std::cell::RefCell;

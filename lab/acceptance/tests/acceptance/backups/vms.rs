@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::Cluster;
@@ -13,7 +14,7 @@ use crate::harness::{ClusterExt, finish, with_cluster};
 
 const DISKS: [&str; 3] = ["data", "log", "root"];
 
-fn create_vm(cluster: &Cluster) -> Result<Vec<KnownDisk<'_>>> {
+pub(super) fn create_vm(cluster: &Cluster) -> Result<Vec<KnownDisk<'_>>> {
     let create = |name| KnownDisk::create(cluster, name, "--vm shop");
     DISKS.into_iter().map(create).collect()
 }
@@ -32,23 +33,33 @@ fn count(disks: &[Connection], is_over: &AtomicBool) -> Result<()> {
     Ok(())
 }
 
-/// Takes a backup of the VM, and checks that it shows one instant of [`count`], and comes from `host`.
-fn ensure_one_instant(cluster: &Cluster, host: &str) -> Result<()> {
-    let begun = cluster.operate("backup begin --vm shop --name now")?;
+/// Checks that the exports of a backup or a snapshot show one instant of [`count`].
+pub(super) fn ensure_counted_instant(taken: &Value) -> Result<()> {
     let mut numbers = Vec::new();
-    for (shown, disk) in begun["disks"].as_array().into_iter().flatten().zip(DISKS) {
-        let export = Export::parse(shown)?;
-        ensure!(shown["disk"] == disk && export.host == host, "{begun}");
-        let sector = Connection::open(&export.uri)?.read(0, 512)?;
+    for (shown, disk) in taken["disks"].as_array().into_iter().flatten().zip(DISKS) {
+        ensure!(shown["disk"] == disk, "{taken}");
+        let sector = Connection::open(shown["uri"].as_str().context("no URI")?)?.read(0, 512)?;
         numbers.push(u64::from_le_bytes(*sector.first_chunk().context("empty")?));
     }
     let is_instant = matches!(numbers[..], [first, second, third]
         if first >= second && second >= third && first <= third + 1);
     ensure!(is_instant, "the disks hold {numbers:?}");
-    cluster.operate("backup end --vm shop --name now").map(drop)
+    Ok(())
 }
 
+/// Takes backups of the VM, and checks that each shows one instant, and comes from `host`.
 fn ensure_instants_under_load(cluster: &Cluster, disks: &[KnownDisk], host: &str) -> Result<()> {
+    while_counting(disks, |_| {
+        let begun = cluster.operate("backup begin --vm shop --name now")?;
+        let mut shown = begun["disks"].as_array().into_iter().flatten();
+        ensure!(shown.all(|it| it["host"] == host), "{begun}");
+        ensure_counted_instant(&begun)?;
+        cluster.operate("backup end --vm shop --name now").map(drop)
+    })
+}
+
+/// Runs fifteen rounds of `check` while a guest [counts](count) on `disks`.
+pub(super) fn while_counting(disks: &[KnownDisk], check: impl Fn(u32) -> Result<()>) -> Result<()> {
     let connections = disks.iter().map(KnownDisk::connect);
     let connections = connections.collect::<Result<Vec<_>>>()?;
     for connection in &connections {
@@ -58,7 +69,7 @@ fn ensure_instants_under_load(cluster: &Cluster, disks: &[KnownDisk], host: &str
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let counting = scope.spawn(|| count(&connections, &is_over));
-        let checked = (0..15).try_for_each(|_| ensure_one_instant(cluster, host));
+        let checked = (0..15).try_for_each(check);
         is_over.store(true, Ordering::Relaxed);
         checked.and(counting.join().expect("the guest does not panic"))
     })

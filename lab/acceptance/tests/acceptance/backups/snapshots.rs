@@ -1,0 +1,256 @@
+//! Snapshots: what they show after each thing that can happen to their disk, and their clones.
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::Connection;
+use tidewater_rig::{Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_for, wait_until};
+
+use super::vms::{create_vm, ensure_counted_instant, while_counting};
+use super::{Export, KnownDisk, SIZE_BYTES, index};
+use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts, with_cluster};
+
+/// A snapshot's name, and all that it must show.
+type Known = (String, Vec<u8>);
+
+impl KnownDisk<'_> {
+    /// Takes a snapshot, and then changes the disk.
+    fn snapshot(&self, name: &str) -> Result<Known> {
+        (self.cluster).operate(&format!("snapshot create {} --name {name}", self.name))?;
+        let content = self.content();
+        self.change().map(|_| (name.to_owned(), content))
+    }
+
+    fn delete_snapshot(&self, name: &str) -> Result<()> {
+        let line = format!("snapshot delete {} --name {name}", self.name);
+        self.cluster.operate(&line).map(drop)
+    }
+
+    /// Waits until the disk has just the snapshots `known`, all on `host`, and returns their exports there.
+    fn snapshots_on(&self, host: &str, known: &[Known]) -> Result<Vec<Export>> {
+        wait_for("the snapshots to be listed", TIMEOUT, || {
+            let listed = (self.cluster).operate(&format!("snapshot list {}", self.name))?;
+            let all = listed.as_array().context("no list")?;
+            let names = all.iter().map(|it| it["name"].as_str());
+            ensure!(
+                names.eq(known.iter().map(|(name, _)| Some(&**name))),
+                "{listed}"
+            );
+            let export = |shown: &serde_json::Value| {
+                let part = &shown["disks"][0];
+                ensure!(part["hosts"][0] == host, "{listed}");
+                let uri = part["uri"].as_str().context("no URI")?.to_owned();
+                Connection::open(&uri)?;
+                let host = host.to_owned();
+                Ok(Export { uri, host })
+            };
+            all.iter().map(export).collect()
+        })
+    }
+
+    fn ensure_snapshots(&self, host: &str, known: &[Known]) -> Result<()> {
+        let exports = self.snapshots_on(host, known)?;
+        (exports.iter().zip(known))
+            .try_for_each(|(export, (_, content))| export.ensure_holds(content))
+    }
+}
+
+fn snapshots(disk: &KnownDisk, count: usize) -> Result<Vec<Known>> {
+    (0..count)
+        .map(|it| disk.snapshot(&format!("day-{it}")))
+        .collect()
+}
+
+#[test]
+fn each_snapshot_keeps_its_instant_while_the_others_are_deleted() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let mut known = snapshots(&disk, 5)?;
+        for place in [2, 3, 0, 1, 0] {
+            let export = disk.snapshots_on("ash", &known)?.remove(place);
+            let reader = Connection::open(&export.uri)?;
+            assert!(reader.write(0, &[1; 512]).is_err());
+            disk.delete_snapshot(&known.remove(place).0)?;
+            wait_until("its reader to fail", TIMEOUT, || {
+                Ok(reader.read(0, 512).is_err())
+            })?;
+            assert!(Connection::open(&export.uri).is_err());
+            disk.change()?;
+            disk.ensure_snapshots("ash", &known)?;
+        }
+        wait_until("the layers to go", TIMEOUT, || {
+            let files = cluster.node("ash").data_files()?;
+            Ok(!files
+                .iter()
+                .any(|it| it.to_string_lossy().contains("/layer.")))
+        })
+    })
+}
+
+#[test]
+fn snapshots_outlast_their_agent_a_power_cut_a_growth_and_a_backup() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(
+        three_hosts()?.file_systems(FileSystem::Ext4, 512 * MIB),
+        |cluster| {
+            let (disk, ash) = (KnownDisk::create(cluster, "db", "")?, cluster.node("ash"));
+            let kill = || {
+                ash.kill();
+                ash.start()
+            };
+            let cut_power = || ash.cut_power(PowerLoss::Total).and_then(|()| ash.start());
+            let back_up = || {
+                let (export, content) = (disk.begin("--name nightly")?, disk.content());
+                disk.change()?;
+                export.ensure_holds(&content)?;
+                cluster.operate("backup end db --name nightly").map(drop)
+            };
+            let grow = || {
+                cluster
+                    .operate(&format!("disk resize db --size {}", 2 * SIZE_BYTES))
+                    .map(drop)
+            };
+            let events: [&dyn Fn() -> Result<()>; 5] =
+                [&|| ash.restart(), &kill, &cut_power, &back_up, &grow];
+            let mut known = Vec::new();
+            for event in events {
+                known.push(disk.snapshot(&format!("day-{}", known.len()))?);
+                event()?;
+                disk.change()?;
+                disk.ensure_snapshots("ash", &known)?;
+            }
+            Ok(())
+        },
+    )
+}
+
+#[test]
+fn the_disks_of_a_vm_have_one_instant_in_each_snapshot() -> Result<()> {
+    with_cluster(|cluster| {
+        while_counting(&create_vm(cluster)?, |round| {
+            let taken = cluster.operate(&format!("snapshot create --vm shop --name {round}"))?;
+            ensure_counted_instant(&taken)
+        })
+    })
+}
+
+fn ensure_clone(cluster: &Cluster, (name, content): &Known, host: &str) -> Result<()> {
+    let clone = format!("{name}-on-{host}");
+    cluster.operate(&format!(
+        "disk create {clone} --from db --snapshot {name} --host {host}"
+    ))?;
+    let (uri, host) = (cluster.node(host).follow_uri(&clone), host.to_owned());
+    Export { uri, host }.ensure_holds(content)
+}
+
+#[test]
+fn a_clone_is_its_snapshot_on_any_host_and_leaves_that_as_it_was() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let known = snapshots(&disk, 2)?;
+        cluster.operate(&format!("disk resize db --size {}", 2 * SIZE_BYTES))?;
+        for host in ["ash", "birch"] {
+            (known.iter()).try_for_each(|it| ensure_clone(cluster, it, host))?;
+        }
+        disk.ensure_snapshots("ash", &known)
+    })
+}
+
+#[test]
+fn a_restored_registry_gets_back_the_snapshots_that_it_has_forgotten() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let mut known = vec![disk.snapshot("before")?];
+        let restore = crate::registries::back_up(cluster)?;
+        known.push(disk.snapshot("after")?);
+        cluster.node("controller-0").kill();
+        restore()?;
+        cluster.node("controller-0").start()?;
+        disk.ensure_snapshots("ash", &known)
+    })
+}
+
+#[test]
+fn a_namesake_opens_no_snapshot_of_a_deleted_disk() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let export = disk.snapshots_on("ash", &snapshots(&disk, 1)?)?.remove(0);
+        // The owner's copy is kept, with its layers.
+        cluster.node("ash").kill();
+        cluster.operate("disk delete db --force")?;
+        cluster.node("ash").start()?;
+        wait_for("the namesake", TIMEOUT, || {
+            cluster.operate("disk create db --size 32M --host ash")
+        })?;
+        assert!(Connection::open(&export.uri).is_err());
+        assert_eq!(cluster.operate("snapshot list db")?, serde_json::json!([]));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_full_host_gives_up_its_oldest_snapshot_with_an_alert_and_fails_no_overwrite() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(
+        three_hosts()?.file_systems(FileSystem::Ext4, 320 * MIB),
+        |cluster| {
+            let disk = KnownDisk::create(cluster, "db", "")?;
+            let overwrite =
+                || disk.write((0..SIZE_BYTES / 2 / MIB).map(|piece| (piece * MIB, MIB)));
+            let mut known = Vec::new();
+            for name in ["old", "new"] {
+                overwrite()?;
+                cluster.operate(&format!("snapshot create db --name {name}"))?;
+                known.push((name.to_owned(), disk.content()));
+            }
+            let exports = disk.snapshots_on("ash", &known)?;
+            cluster.node("ash").fill_file_system()?;
+            overwrite()?;
+
+            wait_until("the alert", TIMEOUT, || {
+                Ok(cluster.alert_kinds()?.contains(&"snapshot_lost".to_owned()))
+            })?;
+            assert!(exports[0].read().is_err());
+            ensure!(exports[1].read().ok().is_none_or(|it| it == known[1].1));
+            let current = disk.connect()?.read(0, u32::try_from(MIB)?)?;
+            ensure!(current == disk.content()[..index(MIB)]);
+            Ok(())
+        },
+    )
+}
+
+#[test]
+fn snapshots_follow_their_disk_through_a_move_and_its_return() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let mut known = snapshots(&disk, 3)?;
+        cluster.move_to("db", "birch")?;
+        disk.ensure_snapshots("birch", &known)?;
+        disk.delete_snapshot(&known.remove(1).0)?;
+        known.push(disk.snapshot("away")?);
+        cluster.move_to("db", "ash")?;
+        disk.change()?;
+        disk.ensure_snapshots("ash", &known)
+    })
+}
+
+#[test]
+fn snapshots_follow_their_disk_through_a_promotion_and_a_failover() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let mut known = snapshots(&disk, 2)?;
+        disk.protect("--to birch --sync")?;
+        known.push(disk.snapshot("protected")?);
+        cluster.operate("standby promote db")?;
+        disk.ensure_snapshots("birch", &known)?;
+
+        disk.await_standby()?;
+        known.push(disk.snapshot("promoted")?);
+        cluster.node("birch").kill();
+        cluster.operate("standby promote db")?;
+        disk.change()?;
+        disk.ensure_snapshots("ash", &known)
+    })
+}
