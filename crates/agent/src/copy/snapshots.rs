@@ -130,9 +130,14 @@ impl LocalCopy {
         let Some(record) = self.record_cache.record() else {
             return Ok(());
         };
-        if (self.volume.snapshots().iter()).any(|it| record.disowns_snapshot(it)) {
-            let (volume, record) = (Arc::clone(&self.volume), Arc::clone(&record));
-            unblock(move || volume.release_snapshots(|it| record.disowns_snapshot(it))).await?;
+        let (held, judge) = (self.volume.snapshots(), Arc::clone(&record));
+        // Of one that has been lost only a note is left, which matters while the record lists it.
+        let is_unwanted = move |it: &Snapshot| {
+            judge.disowns_snapshot(it) || (!judge.wants_snapshot(it.id) && !held.contains(it))
+        };
+        if self.volume.has_snapshot(&is_unwanted) {
+            let volume = Arc::clone(&self.volume);
+            unblock(move || volume.release_snapshots(is_unwanted)).await?;
             self.context.report_due.notify_one();
         }
         *self.snapshots.acted_on.lock() = Some(record);

@@ -31,7 +31,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{BackupId, CutId};
+use tidewater_ownership::{BackupId, CutId, SnapshotId};
 use tokio::sync::Notify;
 
 use self::appender::OldBlocks;
@@ -54,7 +54,12 @@ pub(crate) enum Holder {
     Pin(CutId),
     /// An open backup. It can be taken again, so it is given up at the first trouble.
     Backup(BackupId),
+    /// A snapshot. It cannot be taken again, so a write waits for it as for a pin.
+    Snapshot(SnapshotId),
 }
+
+/// Each of these has the notes of all the copy's snapshots.
+pub(crate) const SNAPSHOT_FILES: [&str; 2] = ["snapshots.0", "snapshots.1"];
 
 impl Holder {
     fn is_precious(self) -> bool {
@@ -90,7 +95,11 @@ struct Shown {
 
 /// Returns the names that the files of the history in `directory` may have, in the order in which to move them to another.
 pub(crate) fn history_files(directory: &dyn Directory) -> io::Result<Vec<PathBuf>> {
-    chain::file_names(directory)
+    let layers = chain::file_names(directory)?;
+    let notes = SNAPSHOT_FILES.iter().filter(|_| !layers.is_empty());
+    Ok(Vec::from_iter(
+        notes.map(PathBuf::from).chain(layers.clone()),
+    ))
 }
 
 /// Whether the copy in `directory` has any lasting instants.
@@ -170,6 +179,34 @@ impl History {
     pub(crate) fn holders(&self) -> Vec<Holder> {
         let shown = self.shown.lock();
         (shown.links.iter().flat_map(|it| &it.holders).copied()).collect()
+    }
+
+    /// Returns the layers from the oldest snapshot's on. This never waits for I/O.
+    fn with_snapshots_layers<T>(&self, look: impl FnOnce(&[Link]) -> T) -> T {
+        let links = &self.shown.lock().links;
+        let is_snapshots = |link: &Link| {
+            link.holders
+                .iter()
+                .any(|it| matches!(it, Holder::Snapshot(_)))
+        };
+        look(&links[links.iter().position(is_snapshots).unwrap_or(links.len())..])
+    }
+
+    pub(crate) fn has_snapshots(&self) -> bool {
+        self.with_snapshots_layers(|links| !links.is_empty())
+    }
+
+    pub(crate) fn snapshot_bytes(&self) -> u64 {
+        self.with_snapshots_layers(|links| links.iter().map(|it| it.layer.data_bytes()).sum())
+    }
+
+    /// Fails the views of the instants that only `holders` keep, for this reason. This does no I/O.
+    pub(crate) fn fail_readers_of(&self, holders: &[Holder], why: &str) {
+        let mut links = self.shown.lock().links.clone();
+        links.retain(|link| {
+            !link.holders.is_empty() && link.holders.iter().all(|it| holders.contains(it))
+        });
+        self.fail_views(&links, why);
     }
 
     /// Returns the layer `serial` and all later ones, unless it has been given up. This never waits for I/O.

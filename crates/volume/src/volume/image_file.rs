@@ -189,6 +189,7 @@ fn give_up_distrusted(
     }
     if verdict.fit != Fit::Matches || verdict.files == FileHistory::Replaced {
         stored_backups::distrust(directory)?;
+        super::snapshots::distrust(directory)?;
     }
     if !verdict.keeps_hole_map {
         remove_files(directory, &[HOLE_MAP_FILE, fill_log::FILL_LOG_FILE])?;

@@ -13,6 +13,7 @@ pub(crate) mod last_write;
 pub(crate) mod migration;
 mod missing_writes;
 mod sequence;
+mod snapshots;
 mod stored_backups;
 mod succession;
 mod tails;
@@ -95,6 +96,7 @@ pub struct Volume {
     /// The backups that have a file, by its number. The lock is held while those change.
     backup_files: Mutex<BTreeMap<usize, BackupId>>,
     restored_backups: Mutex<Vec<(BackupId, OpenBackup)>>,
+    snapshot_notes: snapshots::SnapshotNotes,
     gate: Gate,
     attachments: AttachmentsFile,
     sync_acks: SyncAckWaiter,
@@ -295,6 +297,7 @@ impl Volume {
             replica,
             backup_files: Mutex::default(),
             restored_backups: Mutex::default(),
+            snapshot_notes: Default::default(),
             backpressure,
             gate: Gate::new(stored_attachments),
             attachments,
@@ -312,6 +315,9 @@ impl Volume {
             waits: Waits::new(Some(Cause::Drive)),
             blocking_jobs: Arc::new(Semaphore::new(BLOCKING_JOBS_MAX)),
         };
+        if let Err(error) = volume.restore_snapshots() {
+            tracing::warn!(%error, "cannot restore the snapshots");
+        }
         if let Err(error) = volume.restore_backups() {
             tracing::warn!(%error, "cannot restore the open backups");
         }

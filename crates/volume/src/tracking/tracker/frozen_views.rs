@@ -64,9 +64,10 @@ impl Tracker {
         Ok(frozen_view)
     }
 
-    /// Whether the reader of an owner's view or of a backup is connected. Batches make the saving of old blocks much faster.
+    /// Whether the reader of an owner's view or of a backup is connected, or there is a snapshot. Batches make the saving of old blocks much faster.
     pub(crate) fn has_frozen_views(&self) -> bool {
         let views = self.image.history().views();
         (views.iter()).any(|it| matches!(it.opener(), Opener::Owner | Opener::Backup))
+            || self.image.history().has_snapshots()
     }
 }
