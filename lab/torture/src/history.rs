@@ -348,6 +348,9 @@ pub struct DiskHistory {
     /// The backups that were begun, in that order.
     #[serde(default)]
     pub backups: Vec<Backup>,
+    /// The snapshots that were taken, in that order.
+    #[serde(default)]
+    pub snapshots: Vec<crate::snapshots::Snapshot>,
     /// Each output of `disk show`, which the rig calls a view.
     pub views: Vec<Seen<Disk>>,
     /// Each sighting of one of the disk's moves, in the output of any command.
@@ -444,6 +447,8 @@ pub enum Export {
     Recovered,
     /// The export of the backup at this position in `backups`.
     Backup(usize),
+    /// The export of the snapshot at this position in `snapshots`.
+    Snapshot(usize),
 }
 
 impl Export {

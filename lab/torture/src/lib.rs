@@ -25,6 +25,7 @@ pub mod rollouts;
 pub mod run;
 mod sector;
 mod session;
+pub mod snapshots;
 pub mod vms;
 mod waits;
 mod watcher;

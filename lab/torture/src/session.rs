@@ -71,6 +71,9 @@ impl<'a> Session<'a> {
             Export::Backup(index) => harness.record(&subject.name, |history| {
                 history.backups[index].export.clone()
             }),
+            Export::Snapshot(index) => harness.record(&subject.name, |history| {
+                history.snapshots[index].export.clone()
+            }),
             Export::Attached(command) => harness
                 .record(&subject.name, |history| {
                     history.attachment_commands[command].export.clone()

@@ -114,6 +114,7 @@ impl Counts {
         let restores = Restores::new(history);
         for disk in history.disks.values() {
             counts.add("disks", 1);
+            counts.add("snapshots", disk.snapshots.len() as u64);
             counts.add("disks:2TiB", (disk.size_bytes >= 2 << 40).into());
             counts.add("disks:written-off", disk.written_off.is_some().into());
             for backup in disk.backups.iter().filter(|backup| backup.since.is_some()) {
@@ -316,6 +317,7 @@ impl Counts {
         match connection.export {
             Export::Frozen => self.add("standby-images", is_whole.into()),
             Export::Recovered => self.add("recovered-images", is_whole.into()),
+            Export::Snapshot(_) => self.add("snapshot-images", is_whole.into()),
             Export::Backup(_) => self.add("backups", is_whole.into()),
             Export::Follow | Export::Attached(_) | Export::Copy => {}
         }

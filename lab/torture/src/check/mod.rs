@@ -16,6 +16,7 @@ mod ownership;
 mod reads;
 mod restores;
 mod rollouts;
+mod snapshots;
 mod stalls;
 mod standby;
 #[cfg(test)]
@@ -73,6 +74,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
         backups::check(disk, &mut findings);
+        snapshots::check(disk, &ledger, &mut findings);
         let attachments = Attachments::new(disk, history, &restores);
         fences::check(disk, &attachments, &restores, &ledger, &mut findings);
         stalls::check(history, disk, &owners, &attachments, &mut findings);

@@ -67,8 +67,12 @@ pub(super) fn check<'a>(
                 format!("it has {newest}")
             });
         }
-        if let Export::Backup(index) = connection.export {
-            let began = disk.backups[index].span.start;
+        let began = match connection.export {
+            Export::Backup(index) => Some(disk.backups[index].span.start),
+            Export::Snapshot(index) => Some(disk.snapshots[index].span.start),
+            _ => None,
+        };
+        if let Some(began) = began {
             demand(Breach::BackupTooOld, began, true, &|| {
                 format!("it began at {began}")
             });

@@ -39,10 +39,12 @@ pub enum Breach {
     LagUnderReported,
     /// Promise 5: lag was past 5 s for 2 s, and no alert fired.
     AlertMissing,
-    /// A backup lacks a write that was flushed before it began.
+    /// A backup or a snapshot lacks a write that was flushed before it began.
     BackupTooOld,
     /// A sector differs between two backups, and the later one does not mark it as changed.
     UnmarkedChange,
+    /// A snapshot has a write from after its command, or differs between two readers.
+    SnapshotChanged,
     /// A current sync standby was not promoted, though only its owner was in trouble.
     PromotionRefused,
     /// `disk verify` found copies that differ.

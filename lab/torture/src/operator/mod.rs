@@ -28,6 +28,7 @@ use crate::{
     nbd, rivals,
     sector::{Layout, SMALLEST_DISK_BYTES},
     session::Session,
+    snapshots,
 };
 
 /// How long an operator waits for an NBD response, or watches a move. This is a judgement that was
@@ -86,6 +87,10 @@ pub(crate) fn operate(
             if random.u8(..3) == 0 {
                 let backup_random = random.fork();
                 scope.spawn(|| backups::keep_backing_up(harness, &subject, backup_random));
+            }
+            if random.u8(..3) == 0 {
+                let snapshot_random = random.fork();
+                scope.spawn(|| snapshots::keep_taking(harness, &subject, snapshot_random));
             }
             operator.work(&mut recovered_since);
             subject.retired.store(true, Ordering::Relaxed);

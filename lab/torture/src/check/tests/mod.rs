@@ -9,6 +9,7 @@ mod forced_starts;
 mod handovers;
 mod rollouts;
 mod scenario;
+mod snapshots;
 mod unreadable;
 
 use self::scenario::{Scenario, breaches};
