@@ -33,7 +33,7 @@ that has snapshots, and the leader makes it a seed once the new owner has report
 ## Cost and remainder
 
 - A record grows by about 150 bytes a snapshot, and a report by 19. A handover stores all of a VM's records in one transaction of at most 1 MiB, so a VM's snapshots may take half of that.
-  `disk set --vm` does not check this.
+  `disk set --vm` checks this too, but a disk that libvirt's definition adds to a VM is never refused.
 - If the former owner is back before the leader has made it a seed, the new standby there is filled from nothing.
 - A record keeps 512 tombstones. A copy that stays away through more deletions than that, and a cold start, brings its snapshots back.
 - A restore forgets later deletions. Such a snapshot is listed again, raises `snapshot_lost`, and must be deleted once more.

@@ -39,22 +39,38 @@ pub fn begin(
             "snapshots need `tidewater upgrade finish`",
         ));
     }
-    if let Some(vm) = &records[0].vm {
-        let bytes =
-            |it: &Versioned<DiskRecord>| serde_json::to_vec(&it.snapshots).map_or(0, |it| it.len());
-        if cluster.catalog.of_vm(vm).map(bytes).sum::<usize>() > VM_BYTES_MAX {
-            return Err(ApiError::conflict(format!(
-                "the disks of {vm} have as many snapshots as the registry can store for one VM. Delete some with \
-                 `tidewater snapshot delete`"
-            )));
-        }
-    }
+    expect_room_in(cluster, records[0].vm.as_deref(), None)?;
     let begin = SnapshotChange::Begin {
         id,
         name: request.name.clone(),
         disks: records.len().try_into().unwrap_or(u32::MAX),
     };
     revise_each(cluster, records.iter().map(|it| (it, begin.clone())))
+}
+
+/// Refuses if the records of `vm` say too much of snapshots. That of a disk which is `joining` it counts too.
+pub fn expect_room_in(
+    cluster: &Cluster,
+    vm: Option<&str>,
+    joining: Option<&Versioned<DiskRecord>>,
+) -> ApiResult<()> {
+    let Some(vm) = vm else { return Ok(()) };
+    let bytes =
+        |it: &Versioned<DiskRecord>| serde_json::to_vec(&it.snapshots).map_or(0, |it| it.len());
+    match cluster
+        .catalog
+        .of_vm(vm)
+        .chain(joining)
+        .map(bytes)
+        .sum::<usize>()
+        > VM_BYTES_MAX
+    {
+        true => Err(ApiError::conflict(format!(
+            "the disks of {vm} would have more snapshots than the registry can store for one VM. Delete some with \
+             `tidewater snapshot delete`"
+        ))),
+        false => Ok(()),
+    }
 }
 
 /// The update that confirms `id`, which the owners of `records` have `taken`.

@@ -12,7 +12,7 @@ use tidewater_api::{Disk, Evacuation, MoveVm, Page, Paging, RestartVm, SetVm, Vm
 use tidewater_cluster::ApiError;
 use tidewater_ownership::{Change, DiskName};
 use tidewater_policy::facts::machines;
-use tidewater_policy::{checks, placement, views, vms};
+use tidewater_policy::{checks, placement, snapshots, views, vms};
 use utoipa_axum::routes;
 
 use super::destination::await_sizes;
@@ -134,6 +134,9 @@ async fn set_vm(
         let update = match record.vm == vm {
             true => cluster.new_update(),
             false => {
+                if !record.snapshots.taken.is_empty() {
+                    snapshots::expect_room_in(cluster, vm.as_deref(), Some(record))?;
+                }
                 let update = revise_despite_move(cluster, &caller, record, |_| {
                     Ok(vec![Change::SetVm(vm.clone())])
                 })?;

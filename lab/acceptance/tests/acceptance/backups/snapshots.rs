@@ -6,6 +6,7 @@ use tidewater_rig::{Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_for
 
 use super::vms::{create_vm, ensure_counted_instant, while_counting};
 use super::{Export, KnownDisk, SIZE_BYTES, index};
+use crate::drives::{add_drive, is_on};
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts, with_cluster};
 
 /// A snapshot's name, and all that it must show.
@@ -122,6 +123,26 @@ fn snapshots_outlast_their_agent_a_power_cut_a_growth_and_a_backup() -> Result<(
             Ok(())
         },
     )
+}
+
+#[test]
+fn snapshots_change_drives_with_their_copy() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let mut known = snapshots(&disk, 3)?;
+        let (data, drive) = (
+            cluster.node("ash").data_dir(),
+            cluster.sandbox().path("drive"),
+        );
+        add_drive(cluster, "ash", &drive)?;
+        cluster.operate(&format!(
+            "evacuate --host ash --drive {} --wait",
+            data.display()
+        ))?;
+        ensure!(is_on(cluster, "db", "ash", &drive)?);
+        known.push(disk.snapshot("later")?);
+        disk.ensure_snapshots("ash", &known)
+    })
 }
 
 #[test]
