@@ -74,7 +74,7 @@ pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
 pub use volume::{
-    Activity, ChangedBlocks, Heritage, Migration, MissingWrites, OpenBackup, Staging, Succession,
-    Volume,
+    Activity, AnchorState, ChangedBlocks, Heritage, Migration, MissingWrites, OpenBackup,
+    SnapshotOffer, SnapshotReceiver, SnapshotSender, Staging, Succession, Volume,
 };
 pub use write_op::WriteOp;

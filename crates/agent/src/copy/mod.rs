@@ -46,7 +46,9 @@ mod verify;
 mod watchdog;
 
 pub(crate) use audit::audit_standby;
-pub(crate) use backups::{BackupError, begin_backup, export_for_owner, take_change_record};
+pub(crate) use backups::{
+    BackupError, begin_backup, export_for_owner, take_change_record, take_snapshots,
+};
 pub(crate) use change_records::keeps_records;
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::{take_lane, take_stream};

@@ -76,6 +76,7 @@ pub(crate) async fn take_snapshot(
         // An owner whose sync standby has replaced it may hold writes that the disk never had.
         (copy.volume.wait_for_standby(false).await).map_err(io::Error::other)?;
     }
+    futures_util::future::join_all(owners.iter().map(|it| it.spread_snapshot())).await;
     let stored = |wanted| {
         owners
             .iter()
@@ -119,6 +120,25 @@ impl LocalCopy {
             Ok(true) => Ok(()),
             Ok(false) | Err(_) => Err(SnapshotError::NotServing(self.disk_name())),
         }
+    }
+
+    /// Has `keep` make this replica hold the snapshot `id`, unless the newest record no longer wants that.
+    pub(super) async fn keep_snapshot_if_wanted(
+        &self,
+        id: SnapshotId,
+        keep: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let _changing = self.snapshots.changing.lock().await;
+        if !self
+            .record_cache
+            .record()
+            .is_some_and(|it| it.wants_snapshot(id))
+        {
+            return Err(io::Error::other(SnapshotError::Deleted));
+        }
+        unblock(keep).await?;
+        self.context.report_due.notify_one();
+        Ok(())
     }
 
     fn stored_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {

@@ -36,6 +36,8 @@ pub(super) struct PeerAuthorizer {
 
 /// What an authorized peer may do with its connection.
 pub(super) enum Grant {
+    /// The owner may send this replica its snapshots.
+    Snapshots { copy: Arc<LocalCopy> },
     /// Replicate to this host's copy, as the disk's owner.
     Stream {
         copy: Arc<LocalCopy>,
@@ -265,6 +267,18 @@ impl PeerAuthorizer {
             PeerRequest::ChangeRecord { from, id, position } => {
                 self.find_backup(&disk, &copy, peer, from, id).await?;
                 return Ok(Grant::ChangeRecord { copy, id, position });
+            }
+            PeerRequest::Snapshots { from } => {
+                let may_send = |record: &DiskRecord| {
+                    record.replica_locations().any(|it| it.copy == copy.id())
+                        && is_owner(peer, from, record)
+                };
+                return match may_send(&*self.record(&disk, may_send).await?) {
+                    true => Ok(Grant::Snapshots { copy }),
+                    false => Err(PeerResponse::Forbidden(
+                        "only the disk's owner may ask that".into(),
+                    )),
+                };
             }
             PeerRequest::Attachments { from, ref list } => {
                 let may_tell = |record: &DiskRecord| {

@@ -206,6 +206,11 @@ pub enum PeerRequest {
     InheritWriter(PlainClient, Duration),
     /// The source of a handoff has closed its gate, and passes on the tickets of the writes that wait.
     InheritTickets(Tickets),
+    /// An owner wants to know which snapshots its replica holds, and to send it the others.
+    Snapshots {
+        /// The owner's copy.
+        from: CopyId,
+    },
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -524,6 +529,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | PeerRequest::Rivalry { .. }
         | InheritWriter(..)
         | InheritTickets(_)
+        | Snapshots { .. }
         | RetiredIsGuestRunning
         | RetiredBoot
         | RetiredHasHypervisor => false,

@@ -125,6 +125,9 @@ pub enum HandoffAbort {
     /// The destination answered that it had lost its compare-and-swap.
     #[error("the destination could not take the disk")]
     CommitRefused,
+    /// The destination lacks some of the disk's snapshots, for this reason.
+    #[error("the destination has yet to get the disk's snapshots: {0}")]
+    Snapshots(String),
 }
 
 /// The state of the source's side. It is idle on any copy that is not moving its disk away.

@@ -9,7 +9,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,8 @@ pub(super) struct Chain {
     /// Oldest first.
     pub links: Vec<Link>,
     spare: Option<Link>,
+    /// The layer that is being received, and the number in its name. No list names it.
+    incoming: Option<(Weak<Layer>, u16)>,
     /// It writes the newest layer. After an error there is none.
     pub appender: Option<Appender>,
     /// The layers that a crash has left open, apart from the newest.
@@ -128,6 +130,7 @@ impl Chain {
             stored_length: 0,
             links: Vec::new(),
             spare: None,
+            incoming: None,
             appender: None,
             unrecovered: Vec::new(),
             file: LazySlot::Absent,
@@ -151,9 +154,6 @@ impl Chain {
         let is_sound = (witnessed == 0 || last_serial < stored.next_serial)
             && (1..=SLOTS_MAX).contains(&stored.slots)
             && stored.names <= LAYERS_MAX
-            && stored
-                .layers
-                .is_sorted_by(|one, next| one.serial < next.serial)
             && (stored.layers.iter()).all(|it| {
                 it.name < stored.names && it.serial < stored.next_serial && it.length < u32::MAX / 2
             });
@@ -308,26 +308,78 @@ impl Chain {
         if self.spare.is_some() {
             return Ok(());
         }
-        let name = (0..LAYERS_MAX).find(|name| self.links.iter().all(|it| it.name != *name));
-        let name = name.ok_or(VolumeError::HistoryFull)?;
         if self.links.is_empty() {
             self.salt = self.directory.salt()?;
         }
+        self.spare = Some(self.create(size_bytes)?);
+        self.store_if_changed().inspect_err(|_| self.drop_spare())
+    }
+
+    /// Makes the file of a new layer. The list must then be stored.
+    fn create(&mut self, size_bytes: u64) -> io::Result<Link> {
+        let used = (self.links.iter().chain(&self.spare)).map(|it| it.name);
+        let used = Vec::from_iter(used.chain(self.incoming.as_ref().map(|(_, name)| *name)));
+        let name = (0..LAYERS_MAX).find(|name| !used.contains(name));
+        let name = name.ok_or(VolumeError::HistoryFull)?;
         let file = self.directory.create(&file_name(name))?;
         file.claim()?;
         self.directory.sync()?;
         let layer = Layer::new(file, self.salt, self.next_serial, self.slots, size_bytes).into();
         (self.next_serial, self.names) = (self.next_serial + 1, self.names.max(name + 1));
+        self.is_stored = false;
         let holders = Vec::new();
-        (self.spare, self.is_stored) = (
-            Some(Link {
+        Ok(Link {
+            layer,
+            holders,
+            name,
+        })
+    }
+
+    /// Makes a layer that is to be received. Its file goes once the result has been dropped, unless it has been inserted.
+    pub(super) fn begin_incoming(&mut self, size_bytes: u64) -> io::Result<Arc<Layer>> {
+        self.drop_abandoned();
+        self.store_if_changed()?;
+        if self.incoming.is_some() || self.links.is_empty() {
+            return Err(VolumeError::Recovering.into());
+        }
+        let Link { layer, name, .. } = self.create(size_bytes)?;
+        self.incoming = Some((Arc::downgrade(&layer), name));
+        self.store_if_changed().map(|()| layer)
+    }
+
+    /// Forgets an incoming layer that nobody writes any more. This does no I/O.
+    pub(super) fn drop_abandoned(&mut self) {
+        if let Some((_, name)) = self
+            .incoming
+            .take_if(|(layer, _)| layer.strong_count() == 0)
+        {
+            self.doomed.push(name);
+            self.is_stored = false;
+        }
+    }
+
+    /// Puts the incoming `layer` before the layer `anchor`, and returns its serial number. `before` has durably added its
+    /// blocks to the layer that comes before the anchor, if any does. This does no I/O.
+    pub(super) fn insert_incoming(
+        &mut self,
+        layer: &Arc<Layer>,
+        anchor: u32,
+        before: Option<Appender>,
+    ) -> io::Result<u32> {
+        let index = self.position(anchor).ok_or(VolumeError::InstantGivenUp)?;
+        let (_, name) = self.incoming.take().ok_or(VolumeError::InstantGivenUp)?;
+        before.into_iter().for_each(|mut it| it.publish());
+        let (layer, holders, serial) = (Arc::clone(layer), Vec::new(), layer.serial);
+        self.links.insert(
+            index,
+            Link {
                 layer,
                 holders,
                 name,
-            }),
-            false,
+            },
         );
-        self.store_if_changed().inspect_err(|_| self.drop_spare())
+        self.is_stored = false;
+        Ok(serial)
     }
 
     fn drop_spare(&mut self) {

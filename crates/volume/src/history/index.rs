@@ -82,8 +82,10 @@ impl Index {
 
     /// Adds the entries that `layers` have gained. They are the reader's own and all later ones, in order.
     pub(super) fn catch_up(&mut self, layers: &[Arc<Layer>]) -> io::Result<()> {
-        (self.seen).retain(|serial, _| layers.binary_search_by_key(serial, |it| it.serial).is_ok());
-        for layer in layers {
+        let order = order_of(layers);
+        self.seen.retain(|serial, _| order.contains_key(serial));
+        for (index, layer) in layers.iter().enumerate() {
+            let is_displaced = |old: Place| order.get(&old.serial).is_none_or(|it| *it > index);
             let (serial, seen) = (layer.serial, self.seen.get(&layer.serial).copied());
             for step in layer.steps(seen.unwrap_or(0)..layer.length()) {
                 let mut new = BTreeMap::new();
@@ -103,7 +105,7 @@ impl Index {
                     let blocks = entry.saved.blocks().overlap(self.present.whole_disk());
                     for block in blocks.into_iter().flat_map(BlockRange::numbers) {
                         if !self.present.contains(block)
-                            || self.get(BlockRange::single(block))?[0].serial > serial
+                            || is_displaced(self.get(BlockRange::single(block))?[0])
                         {
                             new.entry(block).or_insert(place);
                         }
@@ -173,11 +175,12 @@ impl Index {
 
     /// Returns where the old blocks among `blocks` are in `layers`, with which this has just caught up.
     pub(super) fn locate(&self, layers: &[Arc<Layer>], blocks: BlockRange) -> io::Result<Vec<Run>> {
-        let mut runs = Vec::<Run>::new();
+        let (mut runs, order) = (Vec::<Run>::new(), order_of(layers));
         for present in self.present.runs(blocks) {
             for (block, place) in present.numbers().zip(self.get(present)?) {
-                let layer = layers.binary_search_by_key(&place.serial, |it| it.serial);
-                let layer = &layers[layer.map_err(|_| io::Error::other(Mismatch))?];
+                let layer = &layers[*order
+                    .get(&place.serial)
+                    .ok_or_else(|| io::Error::other(Mismatch))?];
                 let source = (place.number != ZEROES)
                     .then(|| (Arc::clone(layer), layer.place_of(place.number)));
                 match runs
@@ -195,6 +198,11 @@ impl Index {
         }
         Ok(runs)
     }
+}
+
+/// Returns the index of each of `layers` by its serial number.
+fn order_of(layers: &[Arc<Layer>]) -> BTreeMap<u32, usize> {
+    layers.iter().map(|it| it.serial).zip(0..).collect()
 }
 
 impl Run {

@@ -64,7 +64,7 @@ pub(super) struct Entry {
 #[derive(Debug)]
 pub(super) struct Layer {
     pub file: Arc<dyn File>,
-    /// Later layers of a chain have higher numbers.
+    /// No other layer of its chain has had this number.
     pub serial: u32,
     /// The disk's size at the layer's instant.
     pub size_bytes: u64,

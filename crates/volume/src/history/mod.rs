@@ -16,6 +16,7 @@
 mod appender;
 mod chain;
 mod index;
+mod insertion;
 mod layer;
 mod merging;
 mod reader_budget;
@@ -37,6 +38,7 @@ use tokio::sync::Notify;
 use self::appender::OldBlocks;
 pub(crate) use self::chain::remove_history;
 use self::chain::{Chain, Link};
+pub(crate) use self::insertion::Insertion;
 use self::layer::Layer;
 pub use self::reader_budget::{READERS_BYTES_MAX, ReaderBudget};
 pub(crate) use self::view::Opener;
@@ -227,6 +229,7 @@ impl History {
         for view in self.all_views().iter().filter(|it| !it.is_connected()) {
             chain.release(|holder| Some(holder) == view.holder() && !holder.is_precious());
         }
+        chain.drop_abandoned();
         let unwanted = chain.links.iter().take_while(|it| !self.is_wanted(it));
         chain.drop_oldest(unwanted.count());
     }

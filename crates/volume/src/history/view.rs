@@ -136,6 +136,21 @@ impl FrozenView {
         Ok(Self::new(image, opener, point, terms, size_bytes, source))
     }
 
+    /// Opens another view of this one's instant, which must be in the chain, and shows only its first `size_bytes`.
+    pub(crate) fn cut_to(self: Arc<Self>, size_bytes: u64) -> Arc<Self> {
+        match self.serial().filter(|_| size_bytes < self.size_bytes) {
+            Some(serial) => Self::new(
+                &self.image,
+                self.opener,
+                self.point,
+                self.pinned_bytes_max.into(),
+                size_bytes,
+                Source::chain(serial, 0),
+            ),
+            None => self,
+        }
+    }
+
     /// Opens a view of the instant that `holder` keeps, if it keeps any. That instant stays for as long as the view does.
     pub(crate) fn open_held(
         image: &Arc<Image>,

@@ -24,7 +24,7 @@ use crate::tracking::Tracker;
 const SALT: u64 = u64::from_le_bytes(*b"tidesnap");
 const LOST: &str = "its drive was full, or could not keep the old blocks";
 /// A snapshot has no limit but its drive's space.
-const TERMS: Terms = Terms {
+pub(super) const TERMS: Terms = Terms {
     pinned_bytes_max: u64::MAX,
     may_last: true,
 };
@@ -67,6 +67,9 @@ impl Volume {
     /// then. All callers must list the copies in one order. After an error some may hold theirs. It blocks.
     pub fn take_snapshots(parts: &[(Arc<Self>, Snapshot)]) -> io::Result<()> {
         let volumes = Vec::from_iter(parts.iter().map(|(volume, _)| volume));
+        // A handoff's drain waits for this, and then finds that its destination lacks the snapshot.
+        let inside: Option<Vec<_>> = volumes.iter().map(|it| it.gate().try_enter()).collect();
+        let _inside = inside.ok_or(VolumeError::TrackingStopped)?;
         let views = with_trackers(&volumes, Vec::new(), &|trackers| match trackers {
             [tracker] => Ok(vec![tracker.open_frozen_view(TERMS)?]),
             _ => Tracker::open_frozen_views(trackers, TERMS),
@@ -81,20 +84,35 @@ impl Volume {
     }
 
     fn keep_snapshot(&self, snapshot: &Snapshot, view: &FrozenView) -> io::Result<()> {
-        let changing = &mut *self.snapshot_notes.changing.lock();
-        self.read_snapshot_notes(changing)?;
-        let mut notes = self.snapshot_notes.kept.lock().clone();
         // Clients must never see two instants under one id.
-        if notes.iter().any(|it| it.id == snapshot.id) {
+        if self.has_snapshot(|it| it.id == snapshot.id) {
             return Err(VolumeError::InstantGivenUp.into());
         }
-        notes.push(Snapshot {
+        let snapshot = Snapshot {
             size_bytes: view.size_bytes(),
             ..snapshot.clone()
-        });
+        };
+        self.keep_snapshot_by(snapshot, |holder| view.keep_for(holder))
+    }
+
+    /// Writes the note of `snapshot`, and then has `keep` give its instant to the holder.
+    pub(super) fn keep_snapshot_by(
+        &self,
+        snapshot: Snapshot,
+        keep: impl FnOnce(Holder) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let changing = &mut *self.snapshot_notes.changing.lock();
+        self.read_snapshot_notes(changing)?;
+        let holder = Holder::Snapshot(snapshot.id);
+        if self.image.history().holders().contains(&holder) {
+            return Err(VolumeError::InstantGivenUp.into());
+        }
+        let mut notes = self.snapshot_notes.kept.lock().clone();
+        notes.retain(|it| it.id != snapshot.id);
+        notes.push(snapshot);
         self.state.raise_format(FILE_FORMAT)?;
         self.write_snapshot_notes(&notes)?;
-        view.keep_for(Holder::Snapshot(snapshot.id))?;
+        keep(holder)?;
         *self.snapshot_notes.kept.lock() = notes;
         Ok(())
     }
@@ -180,7 +198,12 @@ impl Volume {
         self.restore_snapshots()?;
         let _changing = self.snapshot_notes.changing.lock();
         let (holder, point) = (Holder::Snapshot(id), RecoveryPoint::default());
-        FrozenView::open_held(&self.image, holder, point, u64::MAX.into())
+        let view = FrozenView::open_held(&self.image, holder, point, u64::MAX.into())?;
+        // A layer that has been received has the size of a later instant.
+        let note = self.snapshots().into_iter().find(|it| it.id == id);
+        Ok(view
+            .zip(note)
+            .map(|(view, note)| view.cut_to(note.size_bytes)))
     }
 
     /// Returns whether [`Volume::release_snapshots`] would have anything to do. This never waits for I/O.

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
@@ -18,6 +19,8 @@ use crate::peer::handshake::{PeerRequest, PeerResponse, dial, send_response};
 
 /// How long either end waits for a frame. The first may have to wait for a long fold. It is a judgement.
 const FRAME_TIMEOUT: Duration = Duration::from_secs(15);
+/// The same for a frame that may have to wait for the heads of a large layer to be read.
+const LONG_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the standby may take to reach the owner's position. A standby that is further behind than this
 /// has raised an alert.
 const POINT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -59,8 +62,25 @@ impl Exchange {
     }
 
     pub(super) async fn send(&mut self, value: &impl Serialize) -> io::Result<()> {
-        let sent = timeout(FRAME_TIMEOUT, self.writer.write(value, &[]));
+        self.send_with(value, &[]).await
+    }
+
+    pub(super) async fn send_with(
+        &mut self,
+        value: &impl Serialize,
+        payload: &[Bytes],
+    ) -> io::Result<()> {
+        let sent = timeout(FRAME_TIMEOUT, self.writer.write(value, payload));
         sent.await?.map(drop)
+    }
+
+    pub(super) async fn receive_with<T: DeserializeOwned>(&mut self) -> io::Result<(T, Bytes)> {
+        timeout(LONG_TIMEOUT, self.reader.read()).await?
+    }
+
+    /// Like [`Exchange::receive`], for an answer that follows much work on the other end's drive.
+    pub(super) async fn receive_patiently<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        Ok(self.receive_with().await?.0)
     }
 
     pub(super) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {

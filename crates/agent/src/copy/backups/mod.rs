@@ -12,6 +12,7 @@ mod exchange;
 mod frozen_views;
 mod owner;
 mod sharing;
+mod snapshot_transfer;
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ pub(crate) use self::frozen_views::export_for_owner;
 pub(crate) use self::owner::begin_backup;
 pub(super) use self::sharing::keep_shared;
 pub(crate) use self::sharing::take_change_record;
+pub(crate) use self::snapshot_transfer::take_snapshots;
+pub(super) use self::snapshot_transfer::{SentSnapshots, keep_sent};
 use super::handle::LocalCopy;
 use super::open_backups::OpenBackup;
 use crate::context::CachedRecord;

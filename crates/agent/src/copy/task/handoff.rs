@@ -251,6 +251,8 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
         let volume = Arc::clone(&copy.volume);
         unblock(move || volume.unreadable().retry(volume.image())).await;
     }
+    let sent = copy.send_snapshots(&outgoing_move(copy, attempt)?.to).await;
+    sent.map_err(|error| HandoffAbort::Snapshots(error.to_string()))?;
     check_registry(copy).await?;
     let checked_at = Instant::now();
     let own_probe = check_guests(copy, attempt).await?;
@@ -297,6 +299,12 @@ async fn drain(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     let volume = Arc::clone(&copy.volume);
     let committed = unblock(move || volume.apply_staged()).await;
     committed.map_err(|error| HandoffAbort::Storage(error.to_string()))?;
+    let to = (copy.status.borrow().outgoing_move.as_ref()).map(|it| it.to.copy);
+    if !to.is_none_or(|to| copy.has_sent_snapshots(to)) {
+        return Err(HandoffAbort::Snapshots(
+            "another has just been taken".into(),
+        ));
+    }
     crash::point("source-before-go");
     Ok(())
 }

@@ -1,17 +1,39 @@
 //! Writes straight to the image of a replica that has no recovery point, from several threads at once.
 
 use std::io;
+use std::sync::Arc;
 
 use tidewater_bitmap::RangeSet;
 use tidewater_ownership::Epoch;
 
 use super::{Replica, StagingArea, expect_room};
 use crate::drive_queue::CopyQueue;
+use crate::history::{FrozenView, Opener, Terms};
 use crate::image::{Room, WriteBatch};
-use crate::state::Checkpoint;
+use crate::state::{Checkpoint, RecoveryPoint};
 use crate::write_op::WriteOp;
 
 impl Replica {
+    /// Opens a view of the image of a replica that has no recovery point, and returns it with the checkpoint that it has reached.
+    /// The view is no instant of the disk.
+    pub(crate) fn open_unfinished_image(
+        &self,
+        terms: Terms,
+    ) -> io::Result<Option<(Arc<FrozenView>, Option<Checkpoint>)>> {
+        self.image.history().prepare(&self.image)?;
+        let _no_writes = (self.filling.write(), self.inner.lock());
+        if self.point().is_some() || self.patience.is_owner() {
+            return Ok(None);
+        }
+        let view = FrozenView::open(
+            &self.image,
+            Opener::Replica,
+            RecoveryPoint::default(),
+            terms,
+        )?;
+        Ok(Some((view, self.checkpoint())))
+    }
+
     /// Applies `writes` to the image and returns `true`, unless they must be staged. The caller sees to it
     /// that writes on different threads do not overlap, and that no recovery point is sealed meanwhile.
     pub(super) fn try_fill(&self, writes: &[WriteOp], turns: &CopyQueue) -> io::Result<bool> {
