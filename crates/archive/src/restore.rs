@@ -58,6 +58,7 @@ impl Restore {
                 host: self.host.clone(),
                 vm,
                 from: None,
+                snapshot: None,
                 provisioning: disk.provisioning,
             },
         })
