@@ -177,7 +177,7 @@ fn revise_each<'a>(
 /// The change that drops the tombstones on which every copy has acted.
 fn pruning(cluster: &Cluster, record: &DiskRecord) -> Option<SnapshotChange> {
     let (_, oldest) = record.snapshots.deleted.first()?;
-    let present = copies(record).filter(|at| !cluster.is_gone(at));
+    let present = copies(cluster, record).filter(|at| !cluster.is_gone(at));
     let through = present.map(|at| report(cluster, at)?.as_of).min()??;
     (through >= *oldest).then_some(SnapshotChange::Prune(through))
 }
@@ -197,7 +197,7 @@ pub(crate) fn adoptions(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdat
     let reports = (status.snapshot_troubles.iter()).filter_map(|copy| status.copies.get(copy));
     let updates = reports.filter_map(|copy| {
         let record = cluster.catalog.disks.get(&copy.disk)?;
-        copies(record).find(|at| at.copy == copy.copy && at.host == *host)?;
+        copies(cluster, record).find(|at| at.copy == copy.copy && at.host == *host)?;
         let mut after = record.value.clone();
         let adoptions = copy.snapshots.forgotten.iter().filter_map(|stored| {
             let change = Change::Snapshot(SnapshotChange::Adopt(stored.clone()));

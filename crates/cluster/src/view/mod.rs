@@ -418,13 +418,14 @@ impl Cluster<'_> {
 
     /// How much of the copy would be sent to make another, with its snapshots, or zero if it has not been reported.
     pub fn bytes_of_data(&self, location: &CopyLocation) -> u64 {
-        (self.bytes_of_image(location)).saturating_add(self.snapshot_bytes(location))
+        self.copy_report(location).map_or(0, |copy| {
+            (copy.data_bytes.unwrap_or(copy.allocated_bytes)).saturating_add(copy.snapshots.bytes)
+        })
     }
 
     /// The part of that which is in the image, and so would be copied to make a new disk.
     pub fn bytes_of_image(&self, location: &CopyLocation) -> u64 {
-        (self.copy_report(location))
-            .map_or(0, |copy| copy.data_bytes.unwrap_or(copy.allocated_bytes))
+        (self.bytes_of_data(location)).saturating_sub(self.snapshot_bytes(location))
     }
 
     /// The highest position at which the copy has been seen, by this leader or an earlier one. A

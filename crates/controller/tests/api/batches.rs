@@ -21,7 +21,7 @@ async fn new_claim(cluster: &Cluster, disk: &str, host: &str) -> CasRequest {
     claim_of(&cluster.record(disk).await)
 }
 
-fn claim_of(record: &DiskRecord) -> CasRequest {
+pub(crate) fn claim_of(record: &DiskRecord) -> CasRequest {
     CasRequest {
         disk: record.id,
         change: claim(record),

@@ -1,10 +1,12 @@
 //! Tests of what the controller decides about snapshots.
 
 use tidewater_api::*;
-use tidewater_ownership::{Origin, Role, SNAPSHOTS_MAX};
+use tidewater_ownership::{Origin, Role, SNAPSHOTS_MAX, SnapshotId};
+use tidewater_version::Version;
 
 use crate::agent::{ALLOCATED_BYTES, SNAPSHOT_BYTES};
 use crate::cluster::{Cluster, assert_refused, name, until};
+use crate::upgrades::{edit_entry, set_cluster_version};
 
 on_both_registries! {
     a_vms_snapshot_is_taken_listed_and_deleted_as_one,
@@ -20,6 +22,12 @@ on_both_registries! {
     an_evacuation_counts_the_snapshots_bytes,
     a_host_adds_no_snapshot_to_a_disk_of_which_it_has_no_copy,
     a_disk_with_all_its_snapshots_still_moves,
+    a_vm_gets_no_more_snapshots_than_one_transaction_can_store,
+    claims_that_are_too_large_together_win_one_by_one,
+    no_snapshot_is_stored_until_the_upgrade_is_finished,
+    a_standby_is_replaced_only_once_its_replacement_has_the_snapshots,
+    a_standby_has_room_promised_for_the_snapshots_that_it_lacks,
+    a_snapshot_that_only_a_forgotten_standby_holds_is_listed_again,
 }
 
 fn of(disk: &str, snapshot: &str) -> NamedSnapshot {
@@ -393,4 +401,133 @@ async fn a_disk_with_all_its_snapshots_still_moves(cluster: Cluster) {
     cluster.relocate("db", "birch").await;
     until_holding(&cluster, "birch", SNAPSHOTS_MAX).await;
     assert_eq!(names(&cluster, "db").await.len(), SNAPSHOTS_MAX);
+}
+
+/// Makes the disk's record list all but one of the snapshots that it may have, each with the longest name.
+async fn fill_record(cluster: &Cluster, disk: &str) {
+    let record = cluster.record(disk).await;
+    let snapshot = |number: usize| tidewater_ownership::Snapshot {
+        id: SnapshotId(number as u64),
+        name: name(&format!("{number:n<128}")),
+        taken_at: 0,
+        size_bytes: record.size_bytes,
+        disks: 1,
+        listed: record.mark(),
+    };
+    let taken = serde_json::json!({ "taken": Vec::from_iter((1..SNAPSHOTS_MAX).map(snapshot)) });
+    edit_entry(cluster, &format!("disk/{}", record.id), |it| {
+        it["snapshots"] = taken
+    })
+    .await;
+}
+
+async fn a_vm_gets_no_more_snapshots_than_one_transaction_can_store(cluster: Cluster) {
+    for disk in (0..9).map(|it| format!("disk-{it}")) {
+        cluster.create_for(Some("web"), &disk, "ash").await;
+        fill_record(&cluster, &disk).await;
+    }
+    until(async || (names(&cluster, "disk-8").await.len() == SNAPSHOTS_MAX - 1).then_some(()))
+        .await;
+    let more = cluster.client.create_snapshot(&of("disk-0", "more")).await;
+    assert_refused(more, "more snapshots than the registry can store");
+}
+
+async fn claims_that_are_too_large_together_win_one_by_one(mut cluster: Cluster) {
+    let disks = Vec::from_iter((0..20).map(|it| format!("disk-{it}")));
+    for disk in &disks {
+        cluster.create(disk, "ash").await;
+    }
+    cluster.agent("ash").stop().await;
+    let mut claims = Vec::new();
+    for disk in &disks {
+        fill_record(&cluster, disk).await;
+        claims.push(crate::batches::claim_of(&cluster.record(disk).await));
+    }
+    let ash = name("ash");
+    assert_refused(
+        cluster.client.claim_each(&ash, &claims).await,
+        "must be split",
+    );
+    for claim in &claims {
+        assert!(
+            cluster
+                .client
+                .compare_and_swap(&ash, claim)
+                .await
+                .unwrap()
+                .won
+        );
+    }
+}
+
+async fn no_snapshot_is_stored_until_the_upgrade_is_finished(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    set_cluster_version(&cluster, Version::FIRST).await;
+    cluster.replace_leader().await;
+    let refusal = cluster.client.create_snapshot(&of("db", "monday")).await;
+    assert_refused(refusal, "upgrade finish");
+    let stored = serde_json::json!(cluster.record("db").await);
+    assert_eq!(stored.get("snapshots"), None);
+}
+
+async fn a_standby_is_replaced_only_once_its_replacement_has_the_snapshots(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    take(&cluster, "db", "monday").await;
+    cluster.create("plain", "ash").await;
+    cluster.protect("plain", Some("birch"), false).await;
+    let miss = |misses| {
+        for host in ["aspen", "beech"] {
+            cluster.agents[host].state.lock().misses_snapshots = misses;
+        }
+    };
+    miss(true);
+    let request = serde_json::from_value(serde_json::json!({ "hosts": ["birch"] })).unwrap();
+    cluster.client.evacuate(&request).await.unwrap();
+
+    let standby = async |disk| cluster.record(disk).await.standby.unwrap().location.host;
+    let is_replaced = async |disk| (standby(disk).await != name("birch")).then_some(());
+    until(async || is_replaced("plain").await).await;
+    // This returns only after further reports of the owner and the standby.
+    take(&cluster, "db", "tuesday").await;
+    assert_eq!(standby("db").await, name("birch"));
+    miss(false);
+    until(async || is_replaced("db").await).await;
+}
+
+async fn a_standby_has_room_promised_for_the_snapshots_that_it_lacks(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    take(&cluster, "db", "monday").await;
+    cluster.agents["birch"].state.lock().misses_snapshots = true;
+    cluster.protect("db", Some("birch"), false).await;
+    until_holding(&cluster, "birch", 0).await;
+    let promised = async || cluster.host("birch").await.space.promised_bytes;
+    let expected = SNAPSHOT_BYTES..ALLOCATED_BYTES;
+    until(async || expected.contains(&promised().await).then_some(())).await;
+    cluster.agents["birch"].state.lock().misses_snapshots = false;
+    until(async || (promised().await == 0).then_some(())).await;
+}
+
+async fn a_snapshot_that_only_a_forgotten_standby_holds_is_listed_again(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let backup = cluster.backup().await;
+    cluster.protect("db", Some("birch"), false).await;
+    take(&cluster, "db", "monday").await;
+    until(async || {
+        let state = cluster.agents["ash"].state.lock();
+        state.orders.records[0]
+            .snapshots
+            .pending
+            .is_empty()
+            .then_some(())
+    })
+    .await;
+    lose_snapshots(&cluster, "ash");
+    cluster.restore(Some(&backup)).await;
+
+    let alert = until(async || cluster.alert(AlertKind::SnapshotLost).await).await;
+    assert!(
+        alert.message.contains("birch still holds monday"),
+        "{alert:?}"
+    );
 }

@@ -12,6 +12,7 @@ use tidewater_planner::{DriveKey, Holding, Ledger, Need};
 use tidewater_space::{Account, Margins};
 
 use super::stale::{Fate, fate};
+use crate::facts::snapshots::awaited_by;
 use crate::health;
 
 /// How long both ends of a move may take to report its handoff. It is a judgement.
@@ -185,11 +186,18 @@ fn enter_need(cluster: &Cluster, host: &HostName, record: &DiskRecord, ledger: &
                 .map_or(0, CopyReport::space_bytes)
         }
         Role::Owner => 0,
-        Role::Standby if copy.is_some_and(|it| it.point_taken_at.is_some()) => 0,
+        Role::Standby if let Some(copy) = copy.filter(|it| it.point_taken_at.is_some()) => {
+            match awaited_by(cluster, record, location).next() {
+                Some(_) => {
+                    (copy.allocated_bytes).saturating_add(cluster.snapshot_bytes(&record.owner))
+                }
+                None => 0,
+            }
+        }
         _ => data_bytes(cluster, record),
     };
-    let data_bytes =
-        data_bytes.max(thick_bytes(record).saturating_add(cluster.snapshot_bytes(location)));
+    let snapshot_bytes = copy.map_or(0, |it| it.snapshots.bytes);
+    let data_bytes = data_bytes.max(thick_bytes(record).saturating_add(snapshot_bytes));
     let own = copy
         .map(|copy| (copy.drive, copy.space_bytes()))
         .or_else(|| {
@@ -252,8 +260,9 @@ pub(crate) fn data_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
         .standby_locations()
         .filter(|_| record.rebuilding.is_some());
     let sizes = sources.chain([&record.owner]).map(|at| {
-        (cluster.allocated_bytes(at).max(thick_bytes(record)))
-            .saturating_add(cluster.snapshot_bytes(at))
+        let (image, snapshots) =
+            (cluster.copy_report(at)).map_or((0, 0), |it| (it.allocated_bytes, it.snapshots.bytes));
+        image.max(thick_bytes(record)).saturating_add(snapshots)
     });
     sizes.max().unwrap_or(0)
 }

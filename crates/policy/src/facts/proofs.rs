@@ -14,6 +14,11 @@ pub(crate) fn has_proof(cluster: &Cluster, location: &CopyLocation, copy: &CopyR
 
 /// Returns whether anything but its own host's word says that the copy at `location` is one of this disk.
 pub(crate) fn is_genuine(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> bool {
+    record.copies().any(|(named, _)| named == location) || is_proven(cluster, record, location)
+}
+
+/// Like [`is_genuine`], but it is not enough that the record lists the copy.
+pub(crate) fn is_proven(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> bool {
     let has_any_proof = |at: &CopyLocation, copy: &CopyReport| {
         let generation = cluster.catalog.generation.as_ref();
         let of_replica = generation.map(|it| it.proof_of_replica(record.id, at));
@@ -23,8 +28,7 @@ pub(crate) fn is_genuine(cluster: &Cluster, record: &DiskRecord, location: &Copy
         true => has_any_proof(at, copy),
         false => copy.notes.replicas.contains(location) && has_proof(cluster, at, copy),
     };
-    record.copies().any(|(named, _)| named == location)
-        || may_predate_registry(cluster, &location.host)
+    may_predate_registry(cluster, &location.host)
         || reported_copies(cluster, record.id).any(confirms)
 }
 

@@ -6,9 +6,11 @@
 //! it may hold the snapshot. It neither expires nor seeds a new standby until an operator has deleted the snapshot.
 
 use tidewater_cluster::{Cluster, may_hold_data};
-use tidewater_ownership::{CopyLocation, DiskRecord, Retired, Role, SnapshotId, SnapshotReport};
+use tidewater_ownership::{
+    CopyLocation, DiskRecord, Retired, Role, Snapshot, SnapshotId, SnapshotReport,
+};
 
-use super::units;
+use super::{proofs, units};
 
 /// What the copy `at` says of its snapshots, unless it is unheard or has not been opened.
 pub(crate) fn report<'a>(cluster: &'a Cluster, at: &CopyLocation) -> Option<&'a SnapshotReport> {
@@ -17,16 +19,48 @@ pub(crate) fn report<'a>(cluster: &'a Cluster, at: &CopyLocation) -> Option<&'a 
     Some(&copy.snapshots)
 }
 
-fn holds(cluster: &Cluster, at: &CopyLocation, id: SnapshotId) -> bool {
-    cluster.is_up(&at.host) && report(cluster, at).is_some_and(|it| it.holds(id))
+/// A copy that was found to differ from its owner may have wrong blocks in its snapshots too.
+fn holds(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation, id: SnapshotId) -> bool {
+    cluster.is_up(&at.host)
+        && !record.differs(at.copy)
+        && report(cluster, at).is_some_and(|it| it.holds(id))
 }
 
-/// The copies whose word about the disk's snapshots counts, the owner and the standby first. Any host can have a copy
-/// listed as found.
-pub(crate) fn copies(record: &DiskRecord) -> impl Iterator<Item = &CopyLocation> {
-    let was_found = |at: &CopyLocation| record.retired_copy(at.copy).is_some_and(|it| it.was_found);
+/// Whether only its own host says that the copy `at` is one of this disk. Any host can have a copy listed as found.
+fn is_hearsay(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation) -> bool {
+    record.retired_copy(at.copy).is_some_and(|it| it.was_found)
+        && cluster.copy_report(at).is_some()
+        && !proofs::is_proven(cluster, record, at)
+}
+
+/// The copies whose word about the disk's snapshots counts, the owner and the standby first.
+pub(crate) fn copies<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> impl Iterator<Item = &'a CopyLocation> {
     let copies = record.copies().filter(|(_, role)| *role != Role::Discarded);
-    copies.map(|(at, _)| at).filter(move |at| !was_found(at))
+    (copies.map(|(at, _)| at)).filter(|at| !is_hearsay(cluster, record, at))
+}
+
+/// The snapshots that the owner can send to the standby `at`, and that this lacks.
+pub(crate) fn awaited_by<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+    at: &'a CopyLocation,
+) -> impl Iterator<Item = &'a Snapshot> {
+    (record.snapshots.taken.iter()).filter(|it| {
+        holds(cluster, record, &record.owner, it.id) && !holds(cluster, record, at, it.id)
+    })
+}
+
+/// A snapshot that would be left on the owner alone, if `replacement` took the place of the standby now.
+pub(crate) fn lost_by_replacing<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+    replacement: &'a CopyLocation,
+) -> Option<&'a Snapshot> {
+    let old = &record.standby.as_ref()?.location;
+    awaited_by(cluster, record, replacement).find(|it| holds(cluster, record, old, it.id))
 }
 
 /// The copies from which the snapshot can be read now.
@@ -35,7 +69,7 @@ pub fn holders<'a>(
     record: &'a DiskRecord,
     id: SnapshotId,
 ) -> impl Iterator<Item = &'a CopyLocation> {
-    copies(record).filter(move |at| holds(cluster, at, id))
+    copies(cluster, record).filter(move |at| holds(cluster, record, at, id))
 }
 
 /// Whether the copy `at`, which is neither the owner nor the standby, may hold a snapshot that those are not known to hold.
@@ -47,7 +81,7 @@ pub(crate) fn may_hold_last_snapshot(
     let snapshots = &record.snapshots;
     let is_needed = |id: SnapshotId| {
         let mut survivors = (record.standby.iter().map(|it| &it.location)).chain([&record.owner]);
-        !survivors.any(|it| holds(cluster, it, id))
+        !survivors.any(|it| holds(cluster, record, it, id))
             && !snapshots.deleted.iter().any(|(deleted, _)| *deleted == id)
     };
     // The removal of a host is an operator's word that its copies are gone.
@@ -56,7 +90,9 @@ pub(crate) fn may_hold_last_snapshot(
     }
     match report(cluster, at) {
         // One that is not listed may be about to be adopted.
-        Some(report) => report.held.iter().copied().any(is_needed),
+        Some(report) => {
+            report.held.iter().copied().any(is_needed) && !is_hearsay(cluster, record, at)
+        }
         None => snapshots.taken.iter().any(|it| is_needed(it.id)) && may_hold_data(cluster, at),
     }
 }

@@ -31,7 +31,7 @@ pub(super) fn check_snapshots(cluster: &Cluster, host: &HostName, firing: &mut F
         };
         let is_unheard =
             |at: &&_| **at != record.owner && may_hold_last_snapshot(cluster, record, at);
-        let unheard = copies(record)
+        let unheard = copies(cluster, record)
             .filter(|at| !cluster.is_up(&at.host))
             .find(is_unheard);
         let remedy = match (holders(cluster, record, first.id).next(), unheard) {

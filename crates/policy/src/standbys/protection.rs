@@ -6,9 +6,9 @@ use tidewater_ownership::{Change, CopyLocation, DiskRecord, HostName, Mode, UNIT
 
 use crate::changes::new_copy_on;
 use crate::disks::{revise, revise_within};
-use crate::facts::moves;
 use crate::facts::standbys::{self};
 use crate::facts::units::{self, is_given_up};
+use crate::facts::{moves, snapshots};
 
 /// The update that makes `records` a unit with its standbys on `host`. A standby on another host is
 /// replaced, and keeps protecting its disk until then.
@@ -108,6 +108,9 @@ pub(crate) fn replace_standbys(
             .active_replacement()
             .filter(|_| member.id >= record.id)?;
         units::may_replace_standby(cluster, member, ready).then_some(())?;
+        if snapshots::lost_by_replacing(cluster, member, ready).is_some() {
+            return None;
+        }
         let (standby, copy) = (member.standby.as_ref()?, ready.copy);
         if standby.in_sync_from.is_some() && standby.enrolled_replacement().is_none() {
             enrollments.push((member, vec![Change::EnrollReplacement { copy }]));
@@ -159,6 +162,16 @@ pub fn replacement_obstacle(cluster: &Cluster, record: &DiskRecord) -> Option<St
             "its new standby on {host} cannot take over while a move to the old one waits. \
              `tidewater move abort {}` ends that move",
             job.id
+        ));
+    }
+    if let Some(lacked) = snapshots::lost_by_replacing(cluster, record, new)
+        && let Some((_, why)) = (snapshots::report(cluster, new).iter())
+            .find_map(|it| it.lost.iter().find(|(id, _)| *id == lacked.id))
+    {
+        let (disk, name) = (&record.name, &lacked.name);
+        return Some(format!(
+            "its new standby on {host} lacks the snapshot {name}, because {why}. Make room there, or run \
+             `tidewater snapshot delete {disk} --name {name}`"
         ));
     }
     let vm = record.vm.as_ref()?;
