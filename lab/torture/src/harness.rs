@@ -42,6 +42,8 @@ pub(crate) struct Harness<'a> {
     pub(crate) issuer: Issuer<'a>,
     /// Issues those again, for their disks' ids. There is one only where clocks jump.
     pub(crate) renewer: Option<Issuer<'a>>,
+    /// Whether each disk has a tenant who uses snapshots.
+    pub(crate) has_snapshots: bool,
     pub(crate) history: Mutex<History>,
     pub(crate) phase: Mutex<Phase>,
     /// The disks that are in use now.
@@ -169,6 +171,7 @@ impl<'a> Harness<'a> {
             hosts,
             issuer,
             renewer: None,
+            has_snapshots: false,
             history: Mutex::default(),
             phase: Mutex::new(Phase::Working),
             subjects: Mutex::default(),

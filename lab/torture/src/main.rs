@@ -39,6 +39,9 @@ enum Command {
         /// operators do not retire drives.
         #[arg(long)]
         second_drives: bool,
+        /// Give each disk a tenant who takes, reads, clones and deletes snapshots.
+        #[arg(long)]
+        snapshots: bool,
         /// Let storms slow the syncs of controllers and etcd members that have machines of their own.
         #[arg(long)]
         slow_registry: bool,
@@ -118,6 +121,7 @@ fn main() -> Result<ExitCode> {
             registry,
             tls,
             second_drives,
+            snapshots,
             slow_registry,
             upgrade_from,
             under,
@@ -136,6 +140,7 @@ fn main() -> Result<ExitCode> {
             registries: registry,
             tls,
             second_drives,
+            snapshots,
             slow_registry,
             under,
             disks: load.disks,

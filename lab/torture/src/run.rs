@@ -63,6 +63,8 @@ pub struct Plan {
     pub tls: bool,
     /// Whether ash and cedar have a second drive.
     pub second_drives: bool,
+    /// Whether each disk has a tenant who uses snapshots.
+    pub snapshots: bool,
     /// Whether storms also slow the syncs of the registry's own machines.
     pub slow_registry: bool,
     /// The number of disks that each cluster has at any one time.
@@ -217,6 +219,7 @@ fn torture(
     let cli = cluster.cli().with_binary(&plan.binary);
     let renewer = |disk: &str| cluster.renew_guest(disk).map(Some);
     let mut harness = Harness::new(&cli, hosts, &issuer);
+    harness.has_snapshots = plan.snapshots;
     if plan.faults.contains(&FaultKind::ClockJump) {
         harness.renewer = Some(&renewer);
     }

@@ -45,6 +45,7 @@ fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> 
         registries: vec![registry],
         tls,
         second_drives: false,
+        snapshots: false,
         slow_registry: false,
         // On a shared drive, other programs stall the registry's syncs. That is a fault which no history records.
         under: "/dev/shm".into(),

@@ -88,7 +88,7 @@ pub(crate) fn operate(
                 let backup_random = random.fork();
                 scope.spawn(|| backups::keep_backing_up(harness, &subject, backup_random));
             }
-            if random.u8(..3) == 0 {
+            if harness.has_snapshots {
                 let snapshot_random = random.fork();
                 scope.spawn(|| snapshots::keep_taking(harness, &subject, snapshot_random));
             }
@@ -108,7 +108,7 @@ fn uncordon(harness: &Harness, host: &str) {
     harness.ask(|cli| cli.run(&["host", "uncordon", host]));
 }
 
-fn subject(harness: &Harness, name: String, layout: Layout) -> Result<Subject> {
+pub(crate) fn subject(harness: &Harness, name: String, layout: Layout) -> Result<Subject> {
     let tls = (harness.issuer)(&name)?
         .as_deref()
         .map(nbd::tls_config)

@@ -11,7 +11,7 @@ use crate::{
     history::{Action, Export, Order, RECOVERY, Recovery},
     rivals,
     session::{self, Session},
-    waits,
+    snapshots, waits,
 };
 
 /// What became of a disk in a round of faults.
@@ -111,6 +111,9 @@ impl Operator<'_> {
         }
         self.ensure_every_host_serves(view)?;
         waits::ensure_no_alert(self.harness, &view.name)?;
+        if self.harness.has_snapshots {
+            snapshots::ensure_no_silent_loss(self.harness, view, aftermath.ended)?;
+        }
         self.audit()
     }
 
