@@ -59,7 +59,8 @@ fn violations_within(
             false => (new.members.iter()).find(|it| retired::name(it) == retired::name(member)),
         };
         successors.extend(successor);
-        if successor == Some(member) {
+        let is_extended = |new: &String| !old.is_positional && extends_variant(member, new);
+        if successor.is_some_and(|new| new == member || is_extended(new)) {
             continue;
         }
         let fault = match is_retired(member) {
@@ -83,6 +84,17 @@ fn violations_within(
         }
     }
     found
+}
+
+/// Whether the variant `new` is `old` with one more field at its end, which can be absent.
+fn extends_variant(old: &str, new: &str) -> bool {
+    let added = (old.strip_suffix(')')).and_then(|start| new.strip_prefix(start));
+    let field = added.and_then(|it| it.strip_prefix(", ")?.strip_suffix("])")?.split_once(" #["));
+    field.is_some_and(|(field, attributes)| {
+        field.matches(": ").count() == 1
+            && attributes.starts_with("default, skip_serializing_if")
+            && !attributes.contains(']')
+    })
 }
 
 #[cfg(test)]
@@ -147,6 +159,16 @@ mod tests {
         assert!(!allows(&["a: u8", "b: bool #[default]"]));
         assert!(!allows(&["a: u8", "default: bool"]));
         assert!(!allows(&["a: u16"]));
+    }
+
+    #[test]
+    fn only_a_json_variant_may_gain_a_field_and_only_one_that_can_be_absent() {
+        let (old, new) = (["A(a: u8)"], format!("A(a: u8, {OPTIONAL})"));
+        assert!(allows("json enum api::T", &old, &[&new]));
+        assert!(!allows("positional enum mirror::T", &old, &[&new]));
+        assert!(!allows("json enum api::T", &old, &["A(a: u8, b: bool)"]));
+        let two = format!("A(a: u8, c: u8, {OPTIONAL})");
+        assert!(!allows("json enum api::T", &old, &[&two]));
     }
 
     #[test]
