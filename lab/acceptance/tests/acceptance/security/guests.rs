@@ -103,6 +103,30 @@ fn a_backup_opens_to_the_same_certificates_as_its_disk() -> Result<()> {
 }
 
 #[test]
+fn a_snapshot_opens_to_the_same_certificates_as_its_disk() -> Result<()> {
+    under_tls(|cluster| {
+        let (guest, _) = tenant(cluster, "db", "ash")?;
+        tenant(cluster, "web", "ash")?;
+        let taken = cluster.operate("snapshot create db --name monday")?;
+        let uri = taken["disks"][0]["uri"].as_str().context("no URI")?;
+        refused(nbdinfo("--size", &uri.replace("nbds:", "nbd:")), "TLS")?;
+        for (role, name) in [("guest", "web"), ("viewer", "db"), ("host", "ash")] {
+            let certificates = cluster.issue(role, name)?;
+            refused(nbdinfo("--size", &showing(&certificates, uri)), "policy")?;
+        }
+        let as_web = uri.replace("/db/", "/web/");
+        refused(
+            nbdinfo("--size", &showing(&cluster.issue("guest", "web")?, &as_web)),
+            "",
+        )?;
+        for (role, name) in [("guest", "db"), ("operator", "olga")] {
+            guest.verify(&showing(&cluster.issue(role, name)?, uri))?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn a_deleted_disks_certificate_opens_no_export_of_the_next_disk_of_its_name() -> Result<()> {
     under_tls(|cluster| {
         let early = cluster.issue("guest", "web")?;
