@@ -55,6 +55,7 @@ pub use sender::planner::{
     Settlement,
 };
 pub use sender::reader::Reader;
+pub use sender::side_copy::SideCopy;
 pub use sender::suspicion::Presence;
 pub use sender::verification::{
     Comparison, HashedStep, SCRUB_PART_BYTES, StepReader, VerifyAction, VerifyMode,

@@ -108,6 +108,9 @@ pub struct SnapshotReport {
     /// The space that the snapshots take beside the image.
     #[serde(default)]
     pub bytes: u64,
+    /// Whether the copy could not read its snapshots yet, so that it may hold any.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unread: bool,
 }
 
 impl SnapshotReport {
@@ -145,6 +148,7 @@ impl SnapshotReport {
             lost: lost.collect(),
             held,
             bytes,
+            is_unread: false,
         }
     }
 

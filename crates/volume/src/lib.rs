@@ -51,7 +51,10 @@ pub use drive_queue::{
 pub use error::{Corruption, VolumeError};
 pub use extents::extents;
 pub use gate::Gate;
-pub use history::{FrozenView, READERS_BYTES_MAX, ReaderBudget, Terms};
+pub use history::{
+    Differences, FrozenView, OldRun, READERS_BYTES_MAX, ReaderBudget, Terms, history_files,
+    is_layer_file,
+};
 pub use image::{Image, UnreadableBlocks};
 pub use lost_marks::LostMarks;
 pub use new_image::NewImage;

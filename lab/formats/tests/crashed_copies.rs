@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_formats::{ADVICE, bless, golden_path};
-use tidewater_ownership::CopyId;
+use tidewater_ownership::{CopyId, Snapshot, SnapshotId};
 use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, with_checksums};
 use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
@@ -270,6 +270,54 @@ fn the_blocks_that_a_stored_log_lists_are_open_and_no_others() {
     let volume = with_checksums(|| open(&files)).unwrap();
     assert_eq!(volume.image().read(0..4096).unwrap(), [1; 4096]);
     assert!(volume.image().read(4096..8192).is_err(), "{ADVICE}");
+}
+
+/// Returns a closed copy with two snapshots. Its three blocks held 1, 1 and 0 at the first, and 2, 1 and 2 at the second.
+fn make_copy_with_snapshots() -> io::Result<Files> {
+    let disk = Disk::new(Limits {
+        fold_bytes: 8 << 10,
+        log_step_bytes: 4 << 10,
+        log_bytes_min: 32 << 10,
+        ..Limits::default()
+    });
+    let identity = new_identity(CopyId(1));
+    let volume = Arc::new(Volume::create(Arc::new(disk.clone()), &identity, 3 * 4096)?);
+    volume.gate().open();
+    for (byte, blocks) in [(1, &[0, 1][..]), (2, &[0, 2]), (3, &[0, 1, 2])] {
+        for block in blocks {
+            let (offset, data) = (block * 4096, vec![byte; 4096].into());
+            volume.write_blocking(&WriteOp::Data { offset, data })?;
+        }
+        let snapshot = Snapshot {
+            id: SnapshotId(byte.into()),
+            name: format!("day-{byte}").parse().unwrap(),
+            taken_at: Default::default(),
+            size_bytes: 0,
+            disks: 1,
+            listed: Default::default(),
+        };
+        if byte < 3 {
+            Volume::take_snapshots(&[(Arc::clone(&volume), snapshot)])?;
+        }
+    }
+    volume.close()?;
+    Ok(files_of(&disk))
+}
+
+#[test]
+fn the_stored_layers_show_their_snapshots() {
+    let path = golden_path("files", 7, "snapshots.lz4");
+    bless(&path, || {
+        let files = make_copy_with_snapshots().unwrap();
+        lz4_flex::block::compress_prepend_size(&postcard::to_stdvec(&files).unwrap())
+    });
+    let golden = lz4_flex::block::decompress_size_prepended(&fs::read(path).unwrap());
+    let volume = open(&postcard::from_bytes(&golden.unwrap()).unwrap()).unwrap();
+    for (id, blocks) in [(1, [1, 1, 0]), (2, [2, 1, 2])] {
+        let view = volume.open_snapshot(SnapshotId(id)).unwrap().expect(ADVICE);
+        let right = blocks.map(|byte| [byte; 4096]).concat();
+        assert!(view.read(0..3 * 4096).unwrap() == right, "{ADVICE}");
+    }
 }
 
 /// Offers an owner other data for each of its interrupted writes, and returns whether it took each. What it refuses

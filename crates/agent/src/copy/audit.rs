@@ -17,7 +17,7 @@ use super::handle::LocalCopy;
 use super::verify::{VerifyError, compare, counted, report, verify_replicas};
 
 /// A block that goes bad after its check is found only once the old owner's image may be gone. This bounds that time.
-const CHECK_LIFETIME: Duration = Duration::from_hours(1);
+pub(super) const CHECK_LIFETIME: Duration = Duration::from_hours(1);
 /// An operator's promotion does not wait for an owner whose drive has kept a write waiting this long. A drive is
 /// reported as hung only much later. It is a judgement.
 const HUNG_AFTER: Duration = Duration::from_secs(2);

@@ -71,7 +71,7 @@ pub(crate) struct LocalCopy {
     /// The connections to the disk's plain exports, once they have stamps, which must outlast each of them.
     pub plain_group: std::sync::OnceLock<Arc<crate::export::Group>>,
     pub(super) backups: OpenBackups,
-    pub(super) sent_snapshots: super::backups::SentSnapshots,
+    pub(super) received_snapshots: super::backups::ReceivedSnapshots,
     pub(super) snapshots: super::snapshots::SnapshotKeeper,
     /// Each instant that is held for a new disk has a clone of this, so that they can be counted.
     pub(super) lent: Arc<()>,
@@ -157,6 +157,7 @@ impl LocalRole {
 #[derive(Clone, Debug)]
 pub(super) struct Outgoing {
     pub mirror: Arc<Mirror>,
+    pub snapshots: Arc<super::backups::SentSnapshots>,
     /// When the last stream failed, and why.
     pub error: Option<(Instant, String)>,
 }

@@ -281,6 +281,7 @@ impl Streams {
         );
         let outgoing = Outgoing {
             mirror: Arc::clone(&mirror),
+            snapshots: Arc::default(),
             error: None,
         };
         copy.status.send_modify(|status| {
@@ -368,6 +369,7 @@ impl Sender {
         tokio::select! {
             () = self.send_until_stopped() => self.to.copy,
             never = watchdog.keep() => match never {},
+            never = super::backups::keep_sent(copy, to, mirror) => match never {},
         }
     }
 

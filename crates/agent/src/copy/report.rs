@@ -211,7 +211,7 @@ impl LocalCopy {
             }
             None if outgoing_move.switching_since.is_some() => Phase::Switching,
             None if self.volume.gate().is_refusing() => return None,
-            None if is_ready => Phase::Ready,
+            None if is_ready && self.has_sent_snapshots(to.copy) => Phase::Ready,
             None if status.is_mirroring => Phase::Mirroring,
             None => Phase::Copying,
         };
@@ -231,7 +231,7 @@ impl LocalCopy {
                 counted.unwrap_or_else(|| self.volume.image().allocated_bytes())
             } else {
                 stats.bytes_remaining
-            },
+            } + self.unsent_snapshot_bytes(to.copy),
             copy_bytes_per_second: meters
                 .sent
                 .entry(to.copy)
@@ -253,10 +253,13 @@ impl LocalCopy {
             dirty_map: peer_tracker
                 .map(|peer_tracker| peer_tracker.map(MAP_SLICES))
                 .unwrap_or_default(),
-            error: self.stream_error(to.copy, &stats, status).or_else(|| {
-                let reason = last_abort.as_ref()?;
-                Some(format!("the last handoff was given up, because {reason}"))
-            }),
+            error: self
+                .stream_error(to.copy, &stats, status)
+                .or_else(|| self.snapshots_obstacle(to.copy))
+                .or_else(|| {
+                    let reason = last_abort.as_ref()?;
+                    Some(format!("the last handoff was given up, because {reason}"))
+                }),
         })
     }
 

@@ -38,7 +38,7 @@ pub(crate) enum SnapshotError {
 #[derive(Debug, Default)]
 pub(crate) struct SnapshotKeeper {
     /// Held while the copy comes to hold a snapshot, or releases any.
-    changing: tokio::sync::Mutex<()>,
+    changing: Arc<tokio::sync::Mutex<()>>,
     acted_on: Mutex<Option<Arc<DiskRecord>>>,
 }
 
@@ -141,6 +141,11 @@ impl LocalCopy {
         Ok(())
     }
 
+    /// Keeps this copy from taking or releasing any snapshot until the result is dropped.
+    pub(super) async fn hold_snapshots(&self) -> tokio::sync::OwnedMutexGuard<()> {
+        Arc::clone(&self.snapshots.changing).lock_owned().await
+    }
+
     fn stored_snapshot(&self, id: SnapshotId) -> Option<Snapshot> {
         self.volume.snapshots().into_iter().find(|it| it.id == id)
     }
@@ -150,6 +155,10 @@ impl LocalCopy {
         let Some(record) = self.record_cache.record() else {
             return Ok(());
         };
+        if self.volume.are_snapshots_unread() {
+            let volume = Arc::clone(&self.volume);
+            unblock(move || volume.restore_snapshots()).await?;
+        }
         let (held, judge) = (self.volume.snapshots(), Arc::clone(&record));
         // Of one that has been lost only a note is left, which matters while the record lists it.
         let is_unwanted = move |it: &Snapshot| {
@@ -167,13 +176,12 @@ impl LocalCopy {
     pub(super) fn snapshot_report(&self) -> SnapshotReport {
         let (volume, record) = (&self.volume, self.snapshots.acted_on.lock().clone());
         let (stored, bytes) = (volume.snapshots(), volume.snapshot_bytes());
-        SnapshotReport::new(
-            record.as_deref(),
-            self.id(),
-            &stored,
-            &volume.lost_snapshots(),
-            bytes,
-        )
+        let mut lost = volume.lost_snapshots();
+        lost.extend(self.received_snapshots.refused.lock().clone());
+        SnapshotReport {
+            is_unread: volume.are_snapshots_unread(),
+            ..SnapshotReport::new(record.as_deref(), self.id(), &stored, &lost, bytes)
+        }
     }
 
     /// Opens the snapshot `id` for reading.

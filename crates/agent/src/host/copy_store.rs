@@ -146,17 +146,20 @@ impl CopyStore {
         let directory = self.clear_all_but_image(copy)?;
         let old = LocalDirectory(self.path(seed.identity().copy));
         Volume::erase_identity(&old)?;
-        let pass_on = |name| fs::rename(old.0.join(name), directory.0.join(name));
+        let pass_on = |name: &Path| fs::rename(old.0.join(name), directory.0.join(name));
         // Without the old image the replica starts empty, which only costs time.
-        let has_image = pass_on(IMAGE_FILE).is_ok();
+        let has_image = pass_on(Path::new(IMAGE_FILE)).is_ok();
         crash::point("heir-after-image");
         pass_on_overwritten(&old, &directory);
-        let pass_on_any = |name| match pass_on(name) {
+        let pass_on_any = |name: PathBuf| match pass_on(&name) {
             Err(error) => error.kind() == io::ErrorKind::NotFound,
             Ok(()) => true,
         };
         // An heir is not sent the marks of lost blocks that it already has.
-        let mut files = CHECKSUM_FILES.into_iter().chain([UnreadableBlocks::FILE]);
+        let files = CHECKSUM_FILES.into_iter().chain([UnreadableBlocks::FILE]);
+        // Nor is it sent the snapshots.
+        let history = tidewater_volume::history_files(&old).unwrap_or_default();
+        let mut files = files.map(PathBuf::from).chain(history);
         match heritage.filter(|_| has_image && files.all(pass_on_any)) {
             Some(heritage) => {
                 sync_directory(&directory.0)?;

@@ -264,7 +264,9 @@ impl Disk {
             let source = Arc::clone(copy);
             let begin = move |store: &CopyStore| {
                 let directory = relocation::prepare(&source, store)?;
-                Migration::begin(&source.volume, &directory, &share.queue, 0)
+                let layer_bytes = source.volume.snapshot_bytes();
+                Migration::begin(&source.volume, &directory, &share.queue, layer_bytes)
+                    .map(Migration::with_layers)
             };
             // Deleting a copy must not race with the making of a file in its directory.
             let busy = self.busy.lock().await;

@@ -186,7 +186,7 @@ fn restore_identity(drive: &Drive, copy: CopyId) -> io::Result<()> {
     old.sync()
 }
 
-/// The files of `copy` beside its image, its identity and its replaced blocks, each with its space.
+/// The files of `copy` beside its image, its layers, its identity and its replaced blocks, each with its space.
 fn other_files(copy: &LocalCopy) -> io::Result<Vec<(PathBuf, u64)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(copy_directory(&copy.drive.path, copy.id()))? {
@@ -203,6 +203,7 @@ fn other_files(copy: &LocalCopy) -> io::Result<Vec<(PathBuf, u64)>> {
             && !is_unreadable
             && !has_checksums
             && !has_replaced_blocks(&name)
+            && !tidewater_volume::is_layer_file(name.as_ref())
         {
             files.push((
                 name.into(),

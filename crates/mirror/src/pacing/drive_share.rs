@@ -97,8 +97,8 @@ impl DriveShare {
         }
     }
 
-    /// Waits until a bulk copy may write to the drive.
-    pub(crate) async fn rest(&self) {
+    /// Waits until a bulk copy may use the drive.
+    pub async fn rest(&self) {
         while let Some(time) = Some(self.rest_time()).filter(|time| !time.is_zero()) {
             tokio::time::sleep(time).await;
         }

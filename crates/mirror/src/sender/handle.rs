@@ -171,6 +171,10 @@ pub struct Mirror {
     pub(crate) peer: CopyId,
     pub(crate) purpose: Purpose,
     pub(crate) mirror_config: watch::Sender<MirrorConfig>,
+    /// The bucket for [`MirrorConfig::limit_bytes_per_second`].
+    pub(crate) limit: Arc<PriorityTokenBucket>,
+    /// What [side copies](crate::SideCopy) have sent.
+    pub(crate) side_bytes: AtomicU64,
     pub(crate) status: watch::Sender<Status>,
     pub(crate) stats: Arc<Mutex<MirrorStats>>,
     pub(crate) presence: watch::Sender<Presence>,
@@ -255,6 +259,8 @@ impl Mirror {
             peer,
             purpose,
             mirror_config: watch::Sender::default(),
+            limit: Arc::default(),
+            side_bytes: 0.into(),
             status: watch::Sender::new(Status {
                 is_lost: true,
                 ..Status::default()
@@ -328,6 +334,7 @@ impl Mirror {
             as_of: stats
                 .as_of
                 .max(idle_state.and_then(|idle_state| idle_state.as_of())),
+            bytes_sent: stats.bytes_sent + self.side_bytes.load(SeqCst),
             ..stats
         }
     }

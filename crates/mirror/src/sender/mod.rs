@@ -22,5 +22,6 @@ pub(crate) mod handle;
 pub(crate) mod move_queue;
 pub(crate) mod planner;
 pub(crate) mod reader;
+pub(crate) mod side_copy;
 pub(crate) mod suspicion;
 pub(crate) mod verification;

@@ -14,7 +14,9 @@ use super::{proofs, units};
 
 /// What the copy `at` says of its snapshots, unless it is unheard or has not been opened.
 pub(crate) fn report<'a>(cluster: &'a Cluster, at: &CopyLocation) -> Option<&'a SnapshotReport> {
-    let copy = cluster.copy_report(at).filter(|it| !it.is_unreadable)?;
+    let copy = cluster
+        .copy_report(at)
+        .filter(|it| !it.is_unreadable && !it.snapshots.is_unread)?;
     (!cluster.is_missing(at) || cluster.is_gone(at)).then_some(())?;
     Some(&copy.snapshots)
 }

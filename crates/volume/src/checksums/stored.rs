@@ -114,6 +114,13 @@ impl Checksums {
         Ok(StoredSums { chunks, end })
     }
 
+    /// Returns the checksum that `block` should have, if that is known. No write to it may be under way. It blocks.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
+    pub(crate) fn right_sum(&self, block: u64) -> Option<u32> {
+        let sums = block_on(self.look_up(BlockRange::single(block))).ok()?;
+        Some(sums[0]).filter(|it| self.is_started() && *it != UNKNOWN)
+    }
+
     /// Stores every checksum, and closes the regions that single writes have opened. It blocks.
     pub(crate) fn close_regions(&self) -> io::Result<()> {
         if !self.is_started() {

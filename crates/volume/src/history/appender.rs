@@ -47,17 +47,27 @@ impl OldBlocks {
         }
     }
 
+    /// Adds that `blocks` were zeroes.
+    pub(super) fn add_zeroes(&mut self, blocks: BlockRange) {
+        (self.0).extend(
+            blocks
+                .pieces(ZEROES_MAX)
+                .map(|it| (Saved::Zeroes(it), Bytes::new())),
+        );
+    }
+
     pub(super) fn data_bytes(&self) -> u64 {
         self.0.iter().map(|(_, data)| data.len() as u64).sum()
     }
 }
 
 /// Fills a disk's short last block up with zeroes.
-fn padded(data: Bytes) -> Bytes {
-    if data.len() as u64 == BLOCK_BYTES {
+pub(super) fn padded(data: Bytes) -> Bytes {
+    let length = data.len().next_multiple_of(in_memory(BLOCK_BYTES));
+    if data.len() == length {
         return data;
     }
-    let mut whole = zeroes(in_memory(BLOCK_BYTES));
+    let mut whole = zeroes(length);
     whole[..data.len()].copy_from_slice(&data);
     whole.freeze()
 }

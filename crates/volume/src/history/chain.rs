@@ -5,7 +5,8 @@
 //! comes before the list says whose it is. The layer is then found with no holder, and the older instants still read from it.
 //!
 //! A newest layer that has lost its end would pass for a whole one, and its instants would show new data. So the witness has its
-//! length after each batch, and the list has it a moment later, for the sake of a power cut.
+//! length after each batch, and the list has it a moment later, for the sake of a power cut. A second file has it after each
+//! snapshot and each close, for the sake of a list that is put back.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -18,9 +19,13 @@ use super::appender::Appender;
 use super::layer::{Layer, SLOTS_MAX, slots_within};
 use crate::error::{Corruption, VolumeError};
 use crate::image::Image;
-use crate::storage::{Directory, LazySlot, Slot, Witness, Word, is_corrupt};
+use crate::storage::{Directory, FileTime, LazySlot, Slot, Witness, Word, is_corrupt};
 
 pub(super) const LIST_FILE: &str = "history";
+/// See [`Chain::store_end`].
+const END_FILE: &str = "newest-layer";
+/// See [`History::doubt_snapshots`](super::History::doubt_snapshots).
+pub(super) const DOUBT_FILE: &str = "doubted";
 /// The most layers that a chain has. Their list must fit into a [`Slot`].
 const LAYERS_MAX: u16 = 300;
 
@@ -53,7 +58,7 @@ struct StoredLayer {
 pub(super) struct Link {
     pub layer: Arc<Layer>,
     pub holders: Vec<Holder>,
-    name: u16,
+    pub name: u16,
 }
 
 /// A copy's lasting layers. Every method blocks. After an error, [`Chain::make_ready`] must succeed before the image changes.
@@ -84,7 +89,7 @@ pub(super) struct Chain {
     pub is_stored: bool,
 }
 
-fn file_name(name: u16) -> PathBuf {
+pub(super) fn file_name(name: u16) -> PathBuf {
     format!("layer.{name}").into()
 }
 
@@ -96,15 +101,26 @@ pub(super) fn file_names(directory: &dyn Directory) -> io::Result<Vec<PathBuf>> 
         Err(error) if is_corrupt(&error) => LAYERS_MAX,
         Err(error) => return Err(error),
     };
-    Ok(Vec::from_iter(
-        (0..=names).map(file_name).chain([LIST_FILE.into()]),
-    ))
+    Ok(Vec::from_iter((0..=names).map(file_name).chain(
+        [DOUBT_FILE, END_FILE, LIST_FILE].map(PathBuf::from),
+    )))
+}
+
+/// Whether `name` is that of a layer's file.
+pub fn is_layer_file(name: &Path) -> bool {
+    (name.as_os_str().as_encoded_bytes()).starts_with(b"layer.")
+}
+
+/// Returns when the chain in `directory` last stored its end, as it does at each close.
+pub(crate) fn end_stored_at(directory: &dyn Directory) -> Option<FileTime> {
+    Some(directory.metadata(Path::new(END_FILE))?.modified)
 }
 
 /// Durably removes the chain whose layers have numbers up to `names`. That needs no free space.
 fn erase(directory: &dyn Directory, names: u16) -> io::Result<()> {
     // The list goes last, so that no layer is forgotten. One that is missing takes the older ones with it.
     (0..=names).try_for_each(|name| directory.remove(&file_name(name)))?;
+    directory.remove(Path::new(END_FILE))?;
     directory.sync()?;
     directory.remove(Path::new(LIST_FILE))?;
     directory.sync()
@@ -148,10 +164,15 @@ impl Chain {
         let directory = &*self.directory;
         let opened = Slot::<StoredChain>::open(directory, Path::new(LIST_FILE))?;
         let (slot, stored) = opened.ok_or(Corruption::HistoryList)?;
-        let witnessed = self.witness.get(Word::LastLayer);
-        let [length_min, last_serial] = [0, 32]
-            .map(|shift| u32::try_from(witnessed >> shift & u64::from(u32::MAX)).unwrap_or(0));
-        let is_sound = (witnessed == 0 || last_serial < stored.next_serial)
+        let (salt, end) = match Slot::read(directory, Path::new(END_FILE)) {
+            Err(error) if is_corrupt(&error) => None,
+            found => found?,
+        }
+        .unwrap_or((stored.salt, 0));
+        // Each names a layer that has been the newest, and the length that it had then.
+        let ends = [end, self.witness.get(Word::LastLayer)];
+        let is_sound = salt == stored.salt
+            && (ends.iter()).all(|end| *end == 0 || end >> 32 < stored.next_serial.into())
             && (1..=SLOTS_MAX).contains(&stored.slots)
             && stored.names <= LAYERS_MAX
             && (stored.layers.iter()).all(|it| {
@@ -180,12 +201,9 @@ impl Chain {
                 stored.slots,
                 size_bytes,
             ));
-            let length_min = if it.serial == last_serial {
-                length_min
-            } else {
-                0
-            };
-            layer.publish(it.length.max(length_min), data_bytes);
+            let lengths = (ends.iter())
+                .filter_map(|end| u32::try_from(end ^ u64::from(it.serial) << 32).ok());
+            layer.publish(lengths.fold(it.length, u32::max), data_bytes);
             open.extend(it.is_open.then(|| Arc::clone(&layer)));
             let (holders, name) = (it.holders, it.name);
             links.push(Link {
@@ -258,12 +276,20 @@ impl Chain {
 
     /// Tells the witness how long the newest layer is. Call this before the image changes. It does no I/O.
     pub(super) fn tell_witness(&self) {
-        if let Some(Link { layer, .. }) = self.links.last() {
-            (self.witness).set(
-                Word::LastLayer,
-                u64::from(layer.serial) << 32 | u64::from(layer.length()),
-            );
-        }
+        self.end()
+            .inspect(|end| self.witness.set(Word::LastLayer, *end));
+    }
+
+    /// Returns the serial number and the length of the newest layer in one word.
+    fn end(&self) -> Option<u64> {
+        let layer = &self.links.last()?.layer;
+        Some(u64::from(layer.serial) << 32 | u64::from(layer.length()))
+    }
+
+    /// Stores those in a file of their own, which no older list or layer fits. The list must have been stored.
+    pub(super) fn store_end(&self) -> io::Result<()> {
+        let store = |end| Slot::create(&*self.directory, Path::new(END_FILE), &(self.salt, end));
+        self.end().map(store).transpose().map(drop)
     }
 
     /// Whether the newest layer is longer than the stored list says.
@@ -358,6 +384,13 @@ impl Chain {
         }
     }
 
+    /// Frees the space of the incoming layer at once. The view of its anchor must have been failed, so that it never counts.
+    pub(super) fn empty_incoming(&self) {
+        if let Some(layer) = self.incoming.as_ref().and_then(|(it, _)| it.upgrade()) {
+            layer.file.set_length(0).ok();
+        }
+    }
+
     /// Puts the incoming `layer` before the layer `anchor`, and returns its serial number. `before` has durably added its
     /// blocks to the layer that comes before the anchor, if any does. This does no I/O.
     pub(super) fn insert_incoming(
@@ -397,6 +430,17 @@ impl Chain {
         Ok(self.links[self.links.len() - 1].layer.serial)
     }
 
+    pub(super) fn holders(&self) -> impl Iterator<Item = Holder> {
+        self.links.iter().flat_map(|it| &it.holders).copied()
+    }
+
+    /// Names what the chain keeps that cannot be taken again, if anything.
+    pub(super) fn stake(&self) -> Option<&'static str> {
+        let has_pin = self.holders().any(|it| matches!(it, Holder::Pin(_)));
+        let has_snapshot = self.holders().any(Holder::is_snapshot);
+        (has_pin.then_some("its VM's common point")).or(has_snapshot.then_some("a snapshot"))
+    }
+
     pub(super) fn position(&self, serial: u32) -> Option<usize> {
         self.links.iter().position(|it| it.layer.serial == serial)
     }
@@ -408,7 +452,13 @@ impl Chain {
         self.links[index].holders.push(holder);
         self.is_stored = false;
         self.store_if_changed()
-            .inspect_err(|_| self.release(|it| it == holder))
+            .inspect_err(|_| self.release(|it| it == holder))?;
+        if matches!(holder, Holder::Snapshot(_))
+            && let Err(error) = self.store_end()
+        {
+            tracing::warn!(%error, "an older list of layers would go unnoticed");
+        }
+        Ok(())
     }
 
     /// Forgets the holders that are `unwanted`. This does no I/O.
@@ -457,7 +507,7 @@ impl Chain {
             return Ok(());
         }
         self.is_stored &= !self.has_grown();
-        let stored = self.store_if_changed();
+        let stored = self.store_if_changed().and_then(|()| self.store_end());
         self.file = LazySlot::Closed;
         stored
     }

@@ -7,41 +7,53 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::appender::{Appender, OldBlocks};
+use super::differences::{OldRun, claim};
 use super::layer::Layer;
 use super::{FrozenView, Holder};
 use crate::error::VolumeError;
 use crate::storage::expect_room;
-use crate::units::{BlockBitmap, BlockRange, block_count};
+use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, block_count, within};
 
-/// This many blocks are added to the layer before at a time.
-const STEP_BLOCKS: u64 = 256;
+/// The layer before is given this many pieces at a time, each with at most this many blocks.
+const STEP_PIECES: usize = 64;
+const STEP_BLOCKS: u64 = 16;
 
 /// A layer that is being received. It counts for nothing before [`Insertion::finish`]. Every method blocks.
 #[derive(Debug)]
 pub(crate) struct Insertion {
     anchor: Arc<FrozenView>,
     appender: Appender,
+    pub added: BlockBitmap,
 }
 
 impl Insertion {
-    /// Begins an instant that differs from `anchor` at most in the blocks that will be added. A chain takes one at a time.
-    pub(crate) fn begin(anchor: Arc<FrozenView>) -> io::Result<Self> {
-        let (image, size_bytes) = (anchor.image(), anchor.size_bytes());
+    /// Begins an instant of `size_bytes` that differs from `anchor` at most in the blocks that will be added. A chain takes one
+    /// at a time.
+    pub(crate) fn begin(anchor: Arc<FrozenView>, size_bytes: u64) -> io::Result<Self> {
+        // The anchor may be merged into this layer, and earlier instants may need all of it.
+        let (image, size_bytes) = (anchor.image(), size_bytes.max(anchor.size_bytes()));
         let layer = (image.history()).change(image, |chain| chain.begin_incoming(size_bytes))?;
-        let appender = Appender::new(layer);
-        Ok(Self { anchor, appender })
+        Ok(Self {
+            anchor,
+            appender: Appender::new(layer),
+            added: BlockBitmap::new(block_count(size_bytes)),
+        })
     }
 
-    pub(crate) fn size_bytes(&self) -> u64 {
-        self.anchor.size_bytes()
-    }
-
-    /// Adds `data`, which the instant has from the start of block `first` on. No block may be added twice.
-    pub(crate) fn add(&mut self, first: u64, data: &Bytes) -> io::Result<()> {
-        append(&self.anchor, &mut self.appender, first, data)
+    /// Adds those blocks of `runs` that it lacks. After an error it must be dropped.
+    pub(crate) fn add(&mut self, runs: &[OldRun]) -> io::Result<()> {
+        let mut old = OldBlocks::default();
+        for OldRun { blocks, data } in runs {
+            for new in claim(&self.added, *blocks) {
+                let part = within(&new.to_bytes(u64::MAX), blocks.start * BLOCK_BYTES);
+                match data.is_empty() {
+                    true => old.add_zeroes(new),
+                    false => old.add(new.start, &data.slice(part)),
+                }
+            }
+        }
+        append(&self.anchor, &mut self.appender, old)
     }
 
     /// Durably has `holder` keep the instant.
@@ -49,6 +61,7 @@ impl Insertion {
         let Self {
             anchor,
             mut appender,
+            added,
         } = self;
         let (image, history) = (anchor.image(), anchor.image().history());
         let serial = anchor.serial().ok_or(VolumeError::InstantGivenUp)?;
@@ -69,7 +82,7 @@ impl Insertion {
                 .map(|it| Arc::clone(&chain.links[it].layer)))
         })?;
         let before = before
-            .map(|layer| shield(&anchor, layer, &appender.saved))
+            .map(|layer| shield(&anchor, layer, &added))
             .transpose()?;
         history.change(image, |chain| {
             anchor.check().map_err(io::Error::other)?;
@@ -79,21 +92,15 @@ impl Insertion {
     }
 }
 
-fn append(
-    anchor: &FrozenView,
-    appender: &mut Appender,
-    first: u64,
-    data: &Bytes,
-) -> io::Result<()> {
-    let mut old = OldBlocks::default();
-    old.add(first, data);
+fn append(anchor: &FrozenView, appender: &mut Appender, old: OldBlocks) -> io::Result<()> {
     let history = anchor.image().history();
     expect_room(&*history.directory, old.data_bytes())?;
-    // The files of a closed copy may belong to its next opening.
+    // The files of a closed copy may belong to its next opening, and those of a full one may have been emptied.
     let chain = history.chain.lock();
     if chain.is_closed() {
         return Err(VolumeError::Closed.into());
     }
+    anchor.check().map_err(io::Error::other)?;
     appender.append(old)?;
     drop(chain);
     if appender.has_full_batch() {
@@ -105,53 +112,24 @@ fn append(
 
 /// Durably adds the anchor's version of those `blocks` that `layer` lacks. They do not count yet.
 fn shield(anchor: &FrozenView, layer: Arc<Layer>, blocks: &BlockBitmap) -> io::Result<Appender> {
-    let whole = BlockRange::new(0, block_count(layer.size_bytes));
+    let size_bytes = layer.size_bytes.min(anchor.size_bytes());
     let mut appender = Appender::resume(layer)?;
     (anchor.image().history()).change(anchor.image(), |_| appender.erase_rest())?;
-    for mut rest in blocks.runs(whole) {
-        while !rest.is_empty() {
-            let present = appender.saved.next_run(rest);
-            let lacking = rest.before(present.map_or(rest.end, |it| it.start));
-            for step in lacking.into_iter().flat_map(|it| it.pieces(STEP_BLOCKS)) {
-                let data = anchor.read_with_marks(step.to_bytes(anchor.size_bytes()));
-                append(
-                    anchor,
-                    &mut appender,
-                    step.start,
-                    &data.map_err(io::Error::other)?.into(),
-                )?;
-            }
-            rest.start = present.map_or(rest.end, |it| it.end);
+    let saved = Arc::clone(&appender.saved);
+    let mut lacking = (blocks.runs(BlockRange::new(0, block_count(size_bytes))))
+        .flat_map(|run| claim(&saved, run))
+        .flat_map(|run| run.pieces(STEP_BLOCKS))
+        .map(|run| run.to_bytes(anchor.size_bytes()));
+    while let pieces = Vec::from_iter(lacking.by_ref().take(STEP_PIECES))
+        && !pieces.is_empty()
+    {
+        let (found, mut old) = (anchor.read_all_with_marks(&pieces), OldBlocks::default());
+        for (piece, data) in pieces.iter().zip(found.map_err(io::Error::other)?) {
+            old.add(piece.start / BLOCK_BYTES, &data.into());
         }
+        append(anchor, &mut appender, old)?;
     }
     appender.sync()?;
     appender.end_batch();
     Ok(appender)
-}
-
-impl super::History {
-    /// Sets the `blocks` in which the instant of `holder` may differ from that of the later `anchor`, or else from the image.
-    pub(crate) fn mark_differences(
-        &self,
-        holder: Holder,
-        anchor: Option<Holder>,
-        blocks: &BlockBitmap,
-    ) -> io::Result<()> {
-        let links = self.shown.lock().links.clone();
-        let place = |holder| links.iter().position(|it| it.holders.contains(&holder));
-        let between = place(holder).zip(anchor.map_or(Some(links.len()), place));
-        let between = between.and_then(|(first, end)| links.get(first..end));
-        for layer in between
-            .ok_or(VolumeError::InstantGivenUp)?
-            .iter()
-            .map(|it| &it.layer)
-        {
-            for step in layer.steps(0..layer.length()) {
-                let saved = layer.entries(step)?.into_iter().map(|it| it.saved.blocks());
-                (saved.filter_map(|it| it.overlap(blocks.whole_disk())))
-                    .for_each(|it| blocks.set(it));
-            }
-        }
-        Ok(())
-    }
 }

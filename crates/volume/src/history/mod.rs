@@ -15,9 +15,12 @@
 
 mod appender;
 mod chain;
+mod differences;
+mod doubt;
 mod index;
 mod insertion;
 mod layer;
+mod layer_copier;
 mod merging;
 mod reader_budget;
 mod saving;
@@ -36,10 +39,13 @@ use tidewater_ownership::{BackupId, CutId, SnapshotId};
 use tokio::sync::Notify;
 
 use self::appender::OldBlocks;
-pub(crate) use self::chain::remove_history;
+pub use self::chain::is_layer_file;
 use self::chain::{Chain, Link};
+pub(crate) use self::chain::{end_stored_at, remove_history};
+pub use self::differences::{Differences, OldRun};
 pub(crate) use self::insertion::Insertion;
 use self::layer::Layer;
+pub(crate) use self::layer_copier::LayerCopier;
 pub use self::reader_budget::{READERS_BYTES_MAX, ReaderBudget};
 pub(crate) use self::view::Opener;
 pub use self::view::{FrozenView, Terms};
@@ -67,6 +73,10 @@ impl Holder {
     fn is_precious(self) -> bool {
         !matches!(self, Self::Backup(_))
     }
+
+    fn is_snapshot(self) -> bool {
+        matches!(self, Self::Snapshot(_))
+    }
 }
 
 /// The earlier instants of one copy.
@@ -81,6 +91,8 @@ pub(crate) struct History {
     shown: Mutex<Shown>,
     /// False only if no write needs anything, so that a copy with nothing to preserve takes no lock.
     is_active: AtomicBool,
+    /// See [`History::doubt_snapshots`].
+    is_doubted: AtomicBool,
     /// Says that [`History::keep_up`] may have work.
     upkeep_due: Notify,
 }
@@ -96,7 +108,7 @@ struct Shown {
 }
 
 /// Returns the names that the files of the history in `directory` may have, in the order in which to move them to another.
-pub(crate) fn history_files(directory: &dyn Directory) -> io::Result<Vec<PathBuf>> {
+pub fn history_files(directory: &dyn Directory) -> io::Result<Vec<PathBuf>> {
     let layers = chain::file_names(directory)?;
     let notes = SNAPSHOT_FILES.iter().filter(|_| !layers.is_empty());
     Ok(Vec::from_iter(
@@ -123,6 +135,11 @@ impl History {
         let chain = Chain::open(&patience.directory, patience.state.witness())?;
         let history = Self {
             directory: Arc::clone(&patience.directory),
+            is_doubted: (patience
+                .directory
+                .open(chain::DOUBT_FILE.as_ref())?
+                .is_some())
+            .into(),
             patience,
             merging: Mutex::default(),
             chain: chain.into(),
@@ -186,11 +203,7 @@ impl History {
     /// Returns the layers from the oldest snapshot's on. This never waits for I/O.
     fn with_snapshots_layers<T>(&self, look: impl FnOnce(&[Link]) -> T) -> T {
         let links = &self.shown.lock().links;
-        let is_snapshots = |link: &Link| {
-            link.holders
-                .iter()
-                .any(|it| matches!(it, Holder::Snapshot(_)))
-        };
+        let is_snapshots = |link: &Link| link.holders.iter().any(|it| it.is_snapshot());
         look(&links[links.iter().position(is_snapshots).unwrap_or(links.len())..])
     }
 
@@ -198,8 +211,20 @@ impl History {
         self.with_snapshots_layers(|links| !links.is_empty())
     }
 
-    pub(crate) fn snapshot_bytes(&self) -> u64 {
-        self.with_snapshots_layers(|links| links.iter().map(|it| it.layer.data_bytes()).sum())
+    /// Returns the data of the snapshots that `count`, each with the layers up to the next. This never waits for I/O.
+    pub(crate) fn snapshot_bytes(&self, counts: impl Fn(SnapshotId) -> bool) -> u64 {
+        self.with_snapshots_layers(|links| {
+            let (mut bytes, mut is_counted) = (0, false);
+            for link in links {
+                for holder in &link.holders {
+                    if let Holder::Snapshot(id) = holder {
+                        is_counted = counts(*id);
+                    }
+                }
+                bytes += link.layer.data_bytes() * u64::from(is_counted);
+            }
+            bytes
+        })
     }
 
     /// Fails the views of the instants that only `holders` keep, for this reason. This does no I/O.
@@ -248,14 +273,9 @@ impl History {
 
     /// Durably gives up every lasting instant. It needs no free space.
     fn discard(&self, chain: &mut Chain, error: &io::Error) -> io::Result<()> {
-        match chain
-            .links
-            .iter()
-            .flat_map(|it| &it.holders)
-            .any(|it| it.is_precious())
-        {
-            true => tracing::error!(%error, "a copy cannot keep its VM's common point"),
-            false => tracing::warn!(%error, "a copy cannot keep its earlier instants"),
+        match chain.stake() {
+            Some(stake) => tracing::error!(%error, "a copy cannot keep {stake}"),
+            None => tracing::warn!(%error, "a copy cannot keep its earlier instants"),
         }
         self.fail_views(&chain.drop_all(), &error.to_string());
         chain.store_if_changed()
@@ -263,8 +283,7 @@ impl History {
 
     /// Follows an `error` of the chain. It is given up, unless that may pass and somebody would miss the chain.
     fn discard_or_fail(&self, chain: &mut Chain, error: io::Error) -> io::Result<()> {
-        let mut holders = chain.links.iter().flat_map(|it| &it.holders);
-        if !chain.is_unread && !holders.any(|it| it.is_precious()) {
+        if !chain.is_unread && chain.stake().is_none() {
             return self.discard(chain, &error);
         }
         match self.patience.judge_for(Stake::CommonPoint, error) {

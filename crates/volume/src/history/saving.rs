@@ -2,13 +2,14 @@
 //!
 //! Invariant: a guest's write never fails for the sake of an earlier instant, unless its drive would refuse the write too.
 //!
-//! | trouble | a view or a backup | a pin |
+//! | trouble | a view or a backup | a pin or a snapshot |
 //! | --- | --- | --- |
 //! | no room | is given up | is given up next, the oldest first |
 //! | a damaged layer | is given up | is given up |
 //! | an old block that cannot be read, or a write that is refused | is given up, unless a pin needs the same | stays, while the write fails on a standby, and waits on an owner |
 //!
 //! [`Patience`](crate::patience::Patience) says when an unreadable block has become damage, and for how long an owner waits.
+//! Such a block then costs a pin its instant, and a snapshot [only that block](super::doubt).
 
 use std::io;
 use std::path::Path;
@@ -18,10 +19,10 @@ use super::appender::OldBlocks;
 use super::chain::Chain;
 use super::unsaved::{Needs, STEP_BYTES};
 use super::view::{Opener, TRIMMED};
-use super::{FrozenView, History};
+use super::{FrozenView, History, Holder};
 use crate::error::VolumeError;
 use crate::image::Image;
-use crate::storage::{expect_room, is_out_of_space};
+use crate::storage::{Stake, expect_room, is_corrupt, is_out_of_space};
 use crate::units::{BLOCK_BYTES, ByteRange};
 use crate::write_op::WriteOp;
 
@@ -29,6 +30,16 @@ use crate::write_op::WriteOp;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A scratch file, which exists only during [`History::check_drive`].
 const PROBE_FILE: &str = "history.probe";
+
+/// What the tries to save one batch have found out about the blocks that it overwrites.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OldBlockState {
+    Sound,
+    /// The last try has failed because of one.
+    Unreadable,
+    /// That has lasted, so the snapshots do without it.
+    MayBeLost,
+}
 
 impl History {
     /// Whether [`History::preserve`] has anything to do for `writes`. This never waits for I/O.
@@ -124,30 +135,66 @@ impl History {
             return Err(VolumeError::Closed.into());
         }
         let (is_owner, mut has_failed) = (self.patience.is_owner(), false);
-        while let Err(error) = self.save(chain, image, writes) {
+        let mut old_blocks = OldBlockState::Sound;
+        while let Err(error) = self.save(chain, image, writes, &mut old_blocks) {
             if is_out_of_space(&error) && (chain.is_unread || !chain.links.is_empty()) {
                 self.give_room(chain, &error);
                 continue;
             }
-            let Err(error) = self.discard_or_fail(chain, error) else {
-                break;
+            let spares_snapshots =
+                old_blocks == OldBlockState::Unreadable && chain.holders().any(Holder::is_snapshot);
+            let judged = match spares_snapshots {
+                true => {
+                    (self.give_up_block(chain, image, error)).map(|()| OldBlockState::MayBeLost)
+                }
+                false => (self.discard_or_fail(chain, error)).map(|()| OldBlockState::Sound),
+            };
+            let error = match judged {
+                Ok(OldBlockState::MayBeLost) => {
+                    old_blocks = OldBlockState::MayBeLost;
+                    continue;
+                }
+                Ok(_) => break,
+                Err(error) => error,
             };
             self.show(chain);
             if !is_owner {
                 return Err(error);
-            } else if has_failed && self.patience.has_run_out() {
+            } else if has_failed && !spares_snapshots && self.patience.has_run_out() {
                 self.discard(chain, &error)?;
                 break;
             } else if std::mem::replace(&mut has_failed, true) {
-                tracing::warn!(%error, "a write waits, because an old block cannot be saved for its VM's common point");
+                let stake = chain.stake().unwrap_or("an earlier instant");
+                tracing::warn!(%error, "a write waits, because an old block cannot be saved for {stake}");
                 std::thread::sleep(RETRY_INTERVAL);
             }
             // It would not help the guest to give anything up on a drive that refuses all writes.
             self.check_drive()?;
         }
-        if is_owner {
+        if is_owner || old_blocks == OldBlockState::MayBeLost {
             self.patience.reset();
         }
+        Ok(())
+    }
+
+    /// Follows the `error` of an old block that a snapshot needs. Unless that may pass, it gives up every other instant.
+    fn give_up_block(&self, chain: &mut Chain, image: &Image, error: io::Error) -> io::Result<()> {
+        // An owner mends such a block from another copy within seconds. A replica is sent its snapshots again.
+        let is_rotten = image
+            .checksums()
+            .is_some_and(|it| !it.damaged_blocks().is_empty());
+        let error = match chain.holders().any(|it| matches!(it, Holder::Pin(_))) {
+            true => self.patience.judge_for(Stake::CommonPoint, error),
+            false if is_rotten && !self.patience.is_owner() => error,
+            false => self.patience.judge(error),
+        };
+        if !is_corrupt(&error) {
+            return Err(error);
+        }
+        let mut others = chain.links.clone();
+        others.retain(|link| !link.holders.iter().any(|it| it.is_snapshot()));
+        self.fail_views(&others, &error.to_string());
+        chain.release(|holder| !holder.is_snapshot());
         Ok(())
     }
 
@@ -157,17 +204,13 @@ impl History {
         views.retain(|view| view.serial().is_some());
         let why = VolumeError::FrozenViewWithoutRoom.to_string();
         views.iter().for_each(|view| view.fail(&why));
-        if !views.is_empty()
-            || chain
-                .links
-                .iter()
-                .flat_map(|it| &it.holders)
-                .any(|it| !it.is_precious())
-        {
+        chain.empty_incoming();
+        if !views.is_empty() || chain.holders().any(|it| !it.is_precious()) {
             tracing::warn!(%error, "cannot keep a frozen view, so its reader is disconnected");
             return chain.release(|holder| !holder.is_precious());
         }
-        tracing::error!(%error, "a copy has no space to keep its VM's common point");
+        let stake = chain.stake().unwrap_or("its earlier instants");
+        tracing::error!(%error, "a copy has no space to keep {stake}");
         match chain.links.len() {
             0 | 1 => drop(chain.drop_all()),
             _ => drop(chain.drop_oldest(1)),
@@ -188,7 +231,17 @@ impl History {
     }
 
     /// Makes one try to save the old blocks durably in the newest layer.
-    fn save(&self, chain: &mut Chain, image: &Image, writes: &[WriteOp]) -> io::Result<()> {
+    fn save(
+        &self,
+        chain: &mut Chain,
+        image: &Image,
+        writes: &[WriteOp],
+        old_blocks: &mut OldBlockState,
+    ) -> io::Result<()> {
+        let may_be_lost = *old_blocks == OldBlockState::MayBeLost;
+        if !may_be_lost {
+            *old_blocks = OldBlockState::Sound;
+        }
         self.prune(chain);
         // The dropped layers free their space only once nothing shows them.
         self.show(chain);
@@ -212,7 +265,11 @@ impl History {
                 return Ok(());
             }
             let mut old = OldBlocks::default();
-            for (piece, data) in pieces.iter().zip(image.read_all_or_find_damage(pieces)?) {
+            let found = self.read_old_blocks(image, pieces, writes, may_be_lost);
+            if found.as_ref().is_err_and(is_corrupt) && !may_be_lost {
+                *old_blocks = OldBlockState::Unreadable;
+            }
+            for (piece, data) in pieces.iter().zip(found?) {
                 old.add(piece.start / BLOCK_BYTES, &data);
             }
             batch_bytes += old.data_bytes();
@@ -252,11 +309,7 @@ impl History {
 
     /// Fails unless `bytes` more may be saved. If no pin depends on it, this waits for other files to be deleted.
     fn await_room(&self, chain: &Chain, bytes: u64) -> io::Result<()> {
-        let is_patient = !chain
-            .links
-            .iter()
-            .flat_map(|it| &it.holders)
-            .any(|it| it.is_precious());
+        let is_patient = chain.stake().is_none();
         loop {
             match expect_room(&*self.directory, bytes) {
                 Err(error)

@@ -293,7 +293,18 @@ impl FrozenView {
     /// Like [`Self::read`], for another copy of the disk. A lost sector is no error, but reads as its mark.
     pub fn read_with_marks(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
         self.check()?;
-        let mut buffer = self.image.read(bytes.clone())?;
+        self.put_old_blocks_over(self.image.read(bytes.clone())?, bytes)
+    }
+
+    /// Like [`Self::read_with_marks`], for many `pieces` at once.
+    pub(super) fn read_all_with_marks(&self, pieces: &[ByteRange]) -> Result<Vec<Vec<u8>>, Error> {
+        (self.image.read_all(pieces)?.into_iter().zip(pieces))
+            .map(|(data, bytes)| self.put_old_blocks_over(data.to_vec(), bytes.clone()))
+            .collect()
+    }
+
+    /// Turns `buffer`, which has just been read from `bytes` of the image, into what this view has there.
+    fn put_old_blocks_over(&self, mut buffer: Vec<u8>, bytes: ByteRange) -> Result<Vec<u8>, Error> {
         let blocks = BlockRange::covering(bytes.clone());
         if self
             .private()
@@ -454,7 +465,8 @@ impl FrozenView {
         }
         needs.for_each_step(&self.image, self.size_bytes, writes, |pieces| {
             let mut old = OldBlocks::default();
-            for (piece, data) in pieces.iter().zip(self.image.read_all(pieces)?) {
+            let found = (self.history()).read_old_blocks(&self.image, pieces, writes, false)?;
+            for (piece, data) in pieces.iter().zip(found) {
                 old.add(piece.start / BLOCK_BYTES, &data);
             }
             let pinned_bytes = self.pinned_bytes() + old.data_bytes();

@@ -33,6 +33,13 @@ impl Image {
         Err(rustix::io::Errno::IO.into())
     }
 
+    /// Returns the marks that stand for all of `block`.
+    pub(crate) fn marks_for(&self, block: u64) -> io::Result<Bytes> {
+        let marks = self.unreadable.get().ok_or(rustix::io::Errno::IO)?.marks();
+        let sectors = pieces(BlockRange::single(block).to_bytes(u64::MAX), SECTOR_BYTES);
+        Ok(sectors.flat_map(|it| marks.at(it.start)).collect())
+    }
+
     /// Whether the image may have marks, so that another disk must not be given its blocks unread.
     pub(crate) fn may_have_lost_blocks(&self) -> bool {
         self.unreadable.get().is_some_and(|list| list.has_had_any())

@@ -96,6 +96,8 @@ pub(crate) struct Closing {
     pub edit: Option<Edit>,
     /// Whether the log of the checksums was written between the image's last write and the close.
     pub has_last_sums_log: bool,
+    /// The same for the end of the history.
+    pub has_last_history: bool,
 }
 
 impl Closing {
@@ -116,12 +118,15 @@ impl Closing {
             Edit::Written
         };
         let modified = |name| directory.metadata(Path::new(name)).map(|it| it.modified);
-        let times = modified(checksums::LOG_FILE).zip(modified(CLOSED_FILE));
+        let is_last = |time: Option<FileTime>| {
+            (time.zip(modified(CLOSED_FILE)))
+                .is_some_and(|(it, close)| (now.modified..=close).contains(&it))
+        };
         Ok(Self {
             has_same_time: Some(is_same_moment(now.modified, then.modified)),
             edit: is_alone.then_some(edit),
-            has_last_sums_log: times
-                .is_some_and(|(log, close)| (now.modified..=close).contains(&log)),
+            has_last_sums_log: is_last(modified(checksums::LOG_FILE)),
+            has_last_history: is_last(crate::history::end_stored_at(directory)),
         })
     }
 }

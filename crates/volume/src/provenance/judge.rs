@@ -100,6 +100,8 @@ pub(crate) struct Verdict {
     /// Whether a stream may resume from the copy's checkpoint.
     pub keeps_checkpoint: bool,
     pub keeps_pins: bool,
+    /// Whether the layers and the image are from the same moment. A snapshot is right then, however old both are.
+    pub keeps_snapshots: bool,
 }
 
 /// Decides what the copy may trust.
@@ -171,6 +173,8 @@ pub(crate) fn judge(evidence: &Evidence) -> Verdict {
         keeps_checkpoint: !is_copied_replica && (fit != Fit::Unproven || evidence.is_live_owner()),
         keeps_pins: !evidence.has_owned()
             || (fit != Fit::RolledBack && files != FileHistory::Replaced),
+        keeps_snapshots: fit == Fit::Matches
+            && (files != FileHistory::Replaced || evidence.do_layers_belong()),
     }
 }
 
@@ -255,15 +259,28 @@ impl Evidence {
 
     /// Whether the checksums and the image are from the same moment. Those in a backup of an open copy may not be.
     fn do_checksums_belong(&self) -> bool {
+        let is_left_alone = self.files() != FileHistory::Replaced && !self.is_edited();
+        !self.is_in_place && (is_left_alone || self.are_same_files() || self.were_closed_together())
+    }
+
+    /// The same for the layers of files that seem to have been replaced.
+    fn do_layers_belong(&self) -> bool {
+        let were_closed_together = self.were_closed_together() && self.closing.has_last_history;
+        !self.is_in_place && (self.are_same_files() || were_closed_together)
+    }
+
+    /// Whether nothing has been written into the image or its checksums from outside, as after a mere `chown`.
+    fn are_same_files(&self) -> bool {
         let Self { stamp, closing, .. } = *self;
         // The other files of an earlier backup may have come back beside the record of a later close.
         let contradicts_close = closing.has_same_time == Some(false) && closing.edit.is_none();
-        let are_same_files = self.seal == Seal::Intact
+        self.seal == Seal::Intact
             && self.is_sums_log_sealed
-            && !(stamp.is_backdated || stamp.is_copied || contradicts_close);
-        let were_closed_together = closing.has_same_time == Some(true) && closing.has_last_sums_log;
-        let is_left_alone = self.files() != FileHistory::Replaced && !self.is_edited();
-        !self.is_in_place && (is_left_alone || are_same_files || were_closed_together)
+            && !(stamp.is_backdated || stamp.is_copied || contradicts_close)
+    }
+
+    fn were_closed_together(&self) -> bool {
+        self.closing.has_same_time == Some(true) && self.closing.has_last_sums_log
     }
 
     /// A replica whose files were replaced is compared with its owner instead.

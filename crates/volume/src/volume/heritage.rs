@@ -99,7 +99,8 @@ impl Volume {
         }
     }
 
-    /// Creates and opens an heir. The image and its [checksums](crate::CHECKSUM_FILES) must be in `directory`.
+    /// Creates and opens an heir. The image and its [checksums](crate::CHECKSUM_FILES) must be in `directory`, with all of its
+    /// [history](crate::history_files) or none.
     pub fn create_heir(
         directory: Arc<dyn Directory>,
         identity: &Identity,

@@ -189,6 +189,8 @@ fn give_up_distrusted(
     }
     if verdict.fit != Fit::Matches || verdict.files == FileHistory::Replaced {
         stored_backups::distrust(directory)?;
+    }
+    if !verdict.keeps_snapshots {
         super::snapshots::distrust(directory)?;
     }
     if !verdict.keeps_hole_map {
@@ -216,8 +218,10 @@ fn give_up_distrusted(
     if verdict.fit == Fit::Parted {
         part(directory, state)?;
     }
-    if !verdict.keeps_pins {
+    if !verdict.keeps_pins && !verdict.keeps_snapshots {
         remove_history(directory)?;
+    }
+    if !verdict.keeps_pins {
         remove_pins(directory)?;
     }
     // The proof of a rollback stays, because the copy has no position for as long as it exists.

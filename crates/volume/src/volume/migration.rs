@@ -15,6 +15,7 @@ use super::Volume;
 use crate::crash;
 use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
+use crate::history::LayerCopier;
 use crate::new_image::NewImage;
 use crate::state::{Identity, StateFile};
 use crate::storage::{Directory, block_on};
@@ -43,6 +44,8 @@ pub struct Migration {
     /// What this round has yet to copy is `run`, and then the blocks in `later`.
     run: ByteRange,
     later: BlockBitmap,
+    /// Present if the draft is in another directory.
+    layers: Option<LayerCopier>,
 }
 
 impl Migration {
@@ -80,6 +83,7 @@ impl Migration {
             is_thick,
             run: 0..0,
             later: BlockBitmap::new(0),
+            layers: None,
         };
         if migration.is_thick {
             migration.draft.allocate()?;
@@ -89,9 +93,19 @@ impl Migration {
         Ok(migration)
     }
 
+    /// Has the [files of the layers](crate::is_layer_file) copied too. The draft must be on another drive than the copy.
+    #[must_use]
+    pub fn with_layers(mut self) -> Self {
+        self.layers = Some(LayerCopier::new(&self.directory));
+        self
+    }
+
     /// Copies a little. Returns true if that has ended a round, which is then durable, and begun the next.
     pub fn step(&mut self) -> io::Result<bool> {
-        if self.copy_some()? {
+        let image = Arc::clone(&self.volume.image);
+        if self.copy_some()?
+            || (self.layers.as_mut()).map_or(Ok(false), |it| it.step(image.history()))?
+        {
             return Ok(false);
         }
         self.draft.sync()?;
@@ -100,7 +114,7 @@ impl Migration {
 
     /// Returns the space that the draft takes so far.
     pub fn allocated_bytes(&self) -> u64 {
-        self.draft.allocated_bytes()
+        self.draft.allocated_bytes() + self.layers.as_ref().map_or(0, LayerCopier::copied_bytes)
     }
 
     /// Copies the rest, makes the draft durable and renames it to `name`. [`Volume::close`] must have succeeded.
@@ -116,6 +130,7 @@ impl Migration {
         volume.image.check_readable()?;
         volume.image.check_length()?;
         self.draft.sync()?;
+        (self.layers.iter_mut()).try_for_each(|it| it.finish(volume.image.history()))?;
 
         crash::point("migration-before-rename");
         self.directory.rename(Path::new(DRAFT_FILE), name)

@@ -173,8 +173,12 @@ impl Volume {
         state: State,
     ) -> io::Result<Self> {
         let size_bytes = state.size_bytes;
-        // Only an image that comes with its recovery point stays as its last copy left it.
-        if state.point.is_none() {
+        let is_heir = directory
+            .open(Path::new(crate::replica::INHERITED_FILE))?
+            .is_some();
+        // Only an image that comes with its recovery point or its checkpoint stays as its last copy left it.
+        if state.point.is_none() && (state.checkpoint.is_none() || !is_heir) {
+            snapshots::distrust(&*directory)?;
             remove_history(&*directory)?;
         }
         stored_backups::distrust(&*directory)?;

@@ -11,37 +11,45 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, Position, Snapshot, SnapshotId};
 
 use super::Volume;
 use super::snapshots::TERMS;
 use crate::error::VolumeError;
-use crate::history::{FrozenView, Holder, Insertion};
+use crate::history::{Differences, FrozenView, Holder, Insertion, OldRun};
 use crate::state::{Checkpoint, RecoveryPoint};
+use crate::storage::{expect_room, is_corrupt};
 use crate::tracking::ResumeState;
-use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, block_count};
+use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, PackedBlocks, Runs, block_count};
 
-/// About this many blocks are sent at a time.
-const STEP_BLOCKS: u64 = 256;
+/// A part of the list of the blocks that have been received covers this many.
+const PART_BLOCKS: u64 = 1 << 20;
+/// A check reads this much at a time.
+const CHECK_BYTES: u64 = 4 << 20;
 
 /// What an owner proposes to send.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotOffer {
+    /// Tells this offer from all others, so that its transfer can be resumed.
+    pub number: u64,
     /// The snapshot.
     pub snapshot: Snapshot,
     /// The next newer one that both copies hold.
     pub anchor: Option<SnapshotId>,
     /// Without that, a standby's recovery point must have reached this position.
     pub position: Position,
+    /// About how much data will be sent.
+    pub bytes: u64,
 }
 
 /// How far a replica had got as it took its image for the anchor.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AnchorState {
     point: Option<Position>,
     checkpoint: Option<Checkpoint>,
+    /// The blocks in which an heir's image may be ahead of its checkpoint.
+    early_blocks: Runs,
 }
 
 /// The owner's end of one snapshot's transfer. Every method blocks.
@@ -49,22 +57,90 @@ pub struct AnchorState {
 pub struct SnapshotSender {
     volume: Arc<Volume>,
     offer: SnapshotOffer,
-    view: Arc<FrozenView>,
     /// What the owner knew of the replica when it noted the blocks that this may lack, if its first pass was durably over.
     resume_state: Option<ResumeState>,
-    lacking: BlockBitmap,
-    unsent: BlockBitmap,
+    lacking: Arc<BlockBitmap>,
+    /// The blocks that the anchor is too small to have.
+    beyond_anchor: BlockRange,
 }
 
 /// The replica's end. Every method blocks.
 #[derive(Debug)]
 pub struct SnapshotReceiver {
     volume: Arc<Volume>,
-    snapshot: Snapshot,
+    offer: SnapshotOffer,
     insertion: Insertion,
     state: AnchorState,
-    /// No block before this one may come any more.
-    next_block: u64,
+}
+
+impl Volume {
+    /// Returns the snapshots that this copy holds, in the order of their layers.
+    fn snapshots_in_order(&self) -> Vec<Snapshot> {
+        let (notes, holders) = (self.snapshots(), self.image.history().holders());
+        let note = |holder: &Holder| notes.iter().find(|it| Holder::Snapshot(it.id) == *holder);
+        holders.iter().filter_map(note).cloned().collect()
+    }
+
+    /// Returns the last of those that is `wanted`. A replica that lacks it must take its image for the anchor.
+    pub fn newest_snapshot(&self, wanted: impl Fn(&Snapshot) -> bool) -> Option<SnapshotId> {
+        Some(self.snapshots_in_order().into_iter().rfind(wanted)?.id)
+    }
+
+    /// Whether this owner has recorded that `peer` has made a whole pass durable. This never waits for I/O.
+    pub fn has_filled(&self, peer: CopyId) -> bool {
+        let peer_tracker = self.tracker().and_then(|it| it.peer_tracker(peer));
+        peer_tracker.is_some_and(|it| {
+            it.backlog().resume_state().durable_cursor >= block_count(self.size_bytes())
+        })
+    }
+
+    fn open_differences(
+        &self,
+        id: SnapshotId,
+        anchor: Option<SnapshotId>,
+        extra: Arc<BlockBitmap>,
+        done: BlockBitmap,
+    ) -> io::Result<Differences> {
+        let view = self.open_snapshot(id)?.ok_or(VolumeError::InstantGivenUp)?;
+        let (holder, anchor) = (Holder::Snapshot(id), anchor.map(Holder::Snapshot));
+        Differences::new(view, holder, anchor, extra, done)
+    }
+
+    /// Reads the old blocks of every snapshot, and [doubts](Volume::doubts_snapshots) them all if any is damaged. Each step is
+    /// given to `run` with its size, and that may fail to end the check. It blocks.
+    pub fn check_snapshots(
+        &self,
+        mut run: impl FnMut(u64, &mut dyn FnMut()) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let all = self.snapshots_in_order();
+        for (index, snapshot) in all.iter().enumerate() {
+            let [extra, done] = [0, block_count(snapshot.size_bytes)].map(BlockBitmap::new);
+            let next = all.get(index + 1).map(|it| it.id);
+            let mut differences = self.open_differences(snapshot.id, next, extra.into(), done)?;
+            let mut read = Ok(Some(Vec::new()));
+            while matches!(read, Ok(Some(_))) {
+                run(CHECK_BYTES, &mut || read = differences.read(CHECK_BYTES))?;
+            }
+            if differences.has_met_damage() || read.as_ref().is_err_and(is_corrupt) {
+                tracing::error!(snapshot = %snapshot.name, "a snapshot's old blocks are damaged");
+                return self.image.history().doubt_snapshots();
+            }
+            read?;
+        }
+        Ok(())
+    }
+
+    /// Whether some block of this copy's snapshots may be wrong or damaged. This never waits for I/O.
+    pub fn doubts_snapshots(&self) -> bool {
+        self.image.history().is_doubted()
+    }
+
+    /// Ends that doubt, by releasing the snapshots that `will_be_sent` anew. None may be being received. It blocks.
+    pub fn release_doubted_snapshots(&self, will_be_sent: &[SnapshotId]) -> io::Result<()> {
+        self.restore_snapshots()?;
+        self.release_snapshots(|it| will_be_sent.contains(&it.id))?;
+        self.image.history().end_doubt()
+    }
 }
 
 impl SnapshotSender {
@@ -75,23 +151,14 @@ impl SnapshotSender {
         holds: &[SnapshotId],
         wanted: impl Fn(&Snapshot) -> bool,
     ) -> io::Result<Option<Self>> {
-        let (notes, holders) = (volume.snapshots(), volume.image.history().holders());
-        let note = |holder: &Holder| notes.iter().find(|it| Holder::Snapshot(it.id) == *holder);
-        let in_order = Vec::from_iter(holders.iter().filter_map(note).filter(|it| wanted(it)));
+        let mut in_order = volume.snapshots_in_order();
+        in_order.retain(wanted);
         let Some(index) = in_order.iter().rposition(|it| !holds.contains(&it.id)) else {
             return Ok(None);
         };
-        let (snapshot, anchor) = (
-            in_order[index].clone(),
-            in_order.get(index + 1).map(|it| it.id),
-        );
-        let view = volume
-            .open_snapshot(snapshot.id)?
-            .ok_or(VolumeError::InstantGivenUp)?;
+        let (snapshot, anchor) = (in_order[index].clone(), in_order.get(index + 1));
         let tracker = volume.tracker().ok_or(VolumeError::TrackingStopped)?;
-        let peer_tracker = tracker
-            .peer_tracker(peer)
-            .ok_or(VolumeError::TrackingStopped)?;
+        let peer_tracker = (tracker.peer_tracker(peer)).ok_or(VolumeError::TrackingStopped)?;
         tracker.apply_staged()?;
         let position = tracker.position(tracker.applied_sequence());
 
@@ -109,17 +176,27 @@ impl SnapshotSender {
         let is_known = first.lineage == last.lineage
             && first.durable_cursor >= blocks
             && last.durable_cursor >= blocks;
+        // The layers are in another order than their instants if this copy once held a snapshot that its owner lacked.
+        let smaller = anchor.filter(|it| it.size_bytes < snapshot.size_bytes);
+        let beyond_anchor = BlockRange::new(
+            smaller.map_or(blocks, |it| it.size_bytes / BLOCK_BYTES),
+            blocks,
+        );
+        let anchor = anchor.map(|it| it.id);
+        let bytes = (volume.image.history())
+            .bytes_between(Holder::Snapshot(snapshot.id), anchor.map(Holder::Snapshot))?;
         Ok(Some(Self {
             volume: Arc::clone(volume),
             offer: SnapshotOffer {
+                number: volume.directory.salt()?,
                 snapshot,
                 anchor,
                 position,
+                bytes,
             },
-            view,
             resume_state: is_known.then_some(last),
-            lacking,
-            unsent: BlockBitmap::new(blocks),
+            lacking: lacking.into(),
+            beyond_anchor,
         }))
     }
 
@@ -128,13 +205,22 @@ impl SnapshotSender {
         &self.offer
     }
 
-    /// Works out what to send to a replica that has taken the offer in this `state`. Fails if it was too far behind.
-    pub fn accept(&mut self, state: AnchorState) -> io::Result<()> {
+    /// Returns what to send to a replica that has taken the offer in this `state`, and has `received` some blocks already. Fails
+    /// if it was too far behind.
+    pub fn accept(
+        &self,
+        state: &AnchorState,
+        received: &[PackedBlocks],
+    ) -> io::Result<Differences> {
         let SnapshotOffer {
             snapshot,
             anchor,
             position,
+            ..
         } = &self.offer;
+        let [extra, done] = [(); 2].map(|()| BlockBitmap::new(block_count(snapshot.size_bytes)));
+        received.iter().for_each(|it| done.set_packed(it, u64::MAX));
+        let mut extra = Arc::new(extra);
         if anchor.is_none() {
             let is_resumed = |(own, theirs): (ResumeState, Checkpoint)| {
                 own.lineage == theirs.lineage && theirs.number >= own.durable_checkpoint.max(1)
@@ -146,40 +232,34 @@ impl SnapshotSender {
                     .zip(state.checkpoint)
                     .is_some_and(is_resumed) =>
                 {
-                    std::mem::swap(&mut self.unsent, &mut self.lacking);
+                    extra = Arc::clone(&self.lacking);
                 }
                 _ => return Err(VolumeError::StandbyElsewhere.into()),
             }
             // The replica may have been sent writes that have only been staged here.
             self.volume.apply_staged()?;
         }
-        let history = self.volume.image.history();
-        history.mark_differences(
-            Holder::Snapshot(snapshot.id),
-            anchor.map(Holder::Snapshot),
-            &self.unsent,
-        )
-    }
-
-    /// Returns some more runs of blocks, each with the number of its first. There are none once all have been returned.
-    pub fn next_runs(&mut self) -> io::Result<Vec<(u64, Bytes)>> {
-        let (mut runs, mut left) = (Vec::new(), STEP_BLOCKS);
-        while left > 0
-            && let Some(run) = self.unsent.take_run(self.unsent.whole_disk(), left)
-        {
-            let data = self
-                .view
-                .read_with_marks(run.to_bytes(self.offer.snapshot.size_bytes));
-            runs.push((run.start, data.map_err(io::Error::other)?.into()));
-            left -= run.len();
-        }
-        self.view.check().map_err(io::Error::other).map(|()| runs)
+        (state.early_blocks.iter().chain([&self.beyond_anchor]))
+            .filter_map(|it| it.overlap(extra.whole_disk()))
+            .for_each(|it| extra.set(it));
+        self.volume
+            .open_differences(snapshot.id, *anchor, extra, done)
     }
 }
 
 impl SnapshotReceiver {
     /// Takes the anchor that `offer` asks for.
     pub fn begin(volume: &Arc<Volume>, offer: &SnapshotOffer) -> io::Result<Self> {
+        // A copy that has given a snapshot up for lack of room would soon do so again.
+        let has_lost = volume
+            .lost_snapshots()
+            .iter()
+            .any(|(id, _)| *id == offer.snapshot.id);
+        expect_room(
+            &*volume.directory,
+            offer.bytes.saturating_mul(1 + u64::from(has_lost)),
+        )?;
+        volume.restore_snapshots()?;
         volume.state.raise_format(tidewater_version::FILE_FORMAT)?;
         let mut state = AnchorState::default();
         let anchor = match offer.anchor.map(Holder::Snapshot) {
@@ -194,56 +274,70 @@ impl SnapshotReceiver {
                 let view = volume.replica.open_frozen_view(TERMS)?;
                 view.inspect(|it| state.point = Some(it.point().position))
             }
-            None => volume
-                .replica
-                .open_unfinished_image(TERMS)?
-                .map(|(view, checkpoint)| {
-                    state.checkpoint = checkpoint;
-                    view
-                }),
+            None => {
+                let inherited = volume.replica.inherited()?;
+                state.early_blocks = inherited.map(|it| it.early_blocks).unwrap_or_default();
+                let opened = volume.replica.open_unfinished_image(TERMS)?;
+                state.checkpoint = opened.as_ref().and_then(|(_, checkpoint)| *checkpoint);
+                opened.map(|(view, _)| view)
+            }
         };
-        let anchor = anchor.filter(|it| it.size_bytes() >= offer.snapshot.size_bytes);
+        let size_bytes = offer.snapshot.size_bytes;
+        let anchor = anchor.filter(|_| volume.size_bytes() >= size_bytes);
+        let anchor = anchor.filter(|it| offer.anchor.is_some() || it.size_bytes() >= size_bytes);
         Ok(Self {
             volume: Arc::clone(volume),
-            snapshot: offer.snapshot.clone(),
-            insertion: Insertion::begin(anchor.ok_or(VolumeError::StandbyElsewhere)?)?,
+            offer: offer.clone(),
+            insertion: Insertion::begin(anchor.ok_or(VolumeError::StandbyElsewhere)?, size_bytes)?,
             state,
-            next_block: 0,
         })
     }
 
-    /// Returns what the owner must be told next.
-    pub fn state(&self) -> AnchorState {
-        self.state
+    /// Returns the offer that this has taken.
+    pub fn offer(&self) -> &SnapshotOffer {
+        &self.offer
     }
 
-    /// Takes one of the runs that [`SnapshotSender::next_runs`] has returned.
-    pub fn add(&mut self, first: u64, data: &Bytes) -> io::Result<()> {
-        let end = first
-            .saturating_mul(BLOCK_BYTES)
-            .saturating_add(data.len() as u64);
-        let size_bytes = self.snapshot.size_bytes.min(self.insertion.size_bytes());
-        if first < self.next_block
-            || end > size_bytes
-            || (end < size_bytes && !end.is_multiple_of(BLOCK_BYTES))
-        {
-            return Err(io::Error::new(
+    /// Returns what the owner must be told next, which is also the list of the blocks that have been added.
+    pub fn state(&self) -> (AnchorState, Vec<PackedBlocks>) {
+        let added = &self.insertion.added;
+        let parts =
+            (added.whole_disk().pieces(PART_BLOCKS)).map(|it| Runs::from_iter(added.runs(it)));
+        let parts = parts.filter(|it| !it.is_empty()).map(PackedBlocks::from);
+        (self.state.clone(), parts.collect())
+    }
+
+    /// Takes some of what the owner's [`Differences`] have read. After an error it must be dropped.
+    pub fn add(&mut self, runs: &[OldRun]) -> io::Result<()> {
+        let end = block_count(self.offer.snapshot.size_bytes);
+        let fits = |OldRun { blocks, data }: &OldRun| {
+            blocks.start < blocks.end
+                && blocks.end <= end
+                && (data.is_empty() || data.len() as u64 == blocks.len_bytes())
+        };
+        match runs.iter().all(fits) {
+            true => self.insertion.add(runs),
+            false => Err(io::Error::new(
                 io::ErrorKind::InvalidInput,
-                "a snapshot's blocks are out of order",
-            ));
+                "these are no blocks of the snapshot",
+            )),
         }
-        self.next_block = block_count(end);
-        self.insertion.add(first, data)
     }
 
-    /// Durably keeps the snapshot, all of whose runs have been added.
-    pub fn finish(self) -> io::Result<()> {
+    /// Durably keeps the snapshot, if it has been given all the blocks of the owner's [count](Differences::count).
+    pub fn finish(self, count: u64) -> io::Result<()> {
         let Self {
             volume,
-            snapshot,
+            offer,
             insertion,
             ..
         } = self;
-        volume.keep_snapshot_by(snapshot, |holder| insertion.finish(holder))
+        if insertion.added.set_bytes() / BLOCK_BYTES != count {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                "the snapshot is incomplete",
+            ));
+        }
+        volume.keep_snapshot_by(offer.snapshot, |holder| insertion.finish(holder))
     }
 }

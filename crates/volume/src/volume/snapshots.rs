@@ -8,6 +8,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use tidewater_ownership::{Snapshot, SnapshotId};
@@ -34,8 +35,9 @@ pub(super) const TERMS: Terms = Terms {
 pub(super) struct SnapshotNotes {
     /// Those whose instants the history has held, unless they have been released since. The lock is never held over I/O.
     kept: Mutex<Vec<Snapshot>>,
-    /// Held while the files or the holders change. It is true once the files have been read.
-    changing: Mutex<bool>,
+    /// Held while the files or the holders change.
+    changing: Mutex<()>,
+    is_read: AtomicBool,
 }
 
 /// Durably keeps the snapshots of a copy that is not open from being restored.
@@ -101,8 +103,8 @@ impl Volume {
         snapshot: Snapshot,
         keep: impl FnOnce(Holder) -> io::Result<()>,
     ) -> io::Result<()> {
-        let changing = &mut *self.snapshot_notes.changing.lock();
-        self.read_snapshot_notes(changing)?;
+        self.restore_snapshots()?;
+        let _changing = self.snapshot_notes.changing.lock();
         let holder = Holder::Snapshot(snapshot.id);
         if self.image.history().holders().contains(&holder) {
             return Err(VolumeError::InstantGivenUp.into());
@@ -129,13 +131,10 @@ impl Volume {
         self.directory.sync()
     }
 
-    /// Reads the notes, and releases the instants that have none. The copy is opened even if this fails.
-    pub(super) fn restore_snapshots(&self) -> io::Result<()> {
-        self.read_snapshot_notes(&mut self.snapshot_notes.changing.lock())
-    }
-
-    fn read_snapshot_notes(&self, is_read: &mut bool) -> io::Result<()> {
-        if *is_read {
+    /// Reads the notes, and releases the instants that have none. The copy is opened even if this fails. It blocks.
+    pub fn restore_snapshots(&self) -> io::Result<()> {
+        let _changing = self.snapshot_notes.changing.lock();
+        if !self.are_snapshots_unread() {
             return Ok(());
         }
         let mut notes = Vec::<Snapshot>::new();
@@ -159,7 +158,8 @@ impl Volume {
             // The file that cannot be read now may have further notes.
             _ => history.load(&self.image)?,
         }
-        (*self.snapshot_notes.kept.lock(), *is_read) = (notes, true);
+        *self.snapshot_notes.kept.lock() = notes;
+        self.snapshot_notes.is_read.store(true, SeqCst);
         Ok(())
     }
 
@@ -190,7 +190,17 @@ impl Volume {
 
     /// Returns how much old data is kept for the snapshots. This never waits for I/O.
     pub fn snapshot_bytes(&self) -> u64 {
-        self.image.history().snapshot_bytes()
+        self.bytes_of_snapshots(|_| true)
+    }
+
+    /// The same for just those that `count`.
+    pub fn bytes_of_snapshots(&self, counts: impl Fn(SnapshotId) -> bool) -> u64 {
+        self.image.history().snapshot_bytes(counts)
+    }
+
+    /// Whether [`Volume::snapshots`] may be incomplete, because the files could not be read yet. This never waits for I/O.
+    pub fn are_snapshots_unread(&self) -> bool {
+        !self.snapshot_notes.is_read.load(SeqCst)
     }
 
     /// Opens a reader of the snapshot `id`, if this copy holds that. It blocks.
@@ -211,7 +221,7 @@ impl Volume {
         self.snapshot_notes.kept.lock().iter().any(is_unwanted)
     }
 
-    /// Durably releases the snapshots that are unwanted, fails their readers, and frees what no other needs. It needs no
+    /// Durably releases the snapshots that are unwanted, fails their readers, and leaves any merge to [`Volume::keep_up_history`]. It needs no
     /// free space, since their notes may stay in the files. It blocks.
     pub fn release_snapshots(&self, is_unwanted: impl Fn(&Snapshot) -> bool) -> io::Result<()> {
         let changing = self.snapshot_notes.changing.lock();
@@ -226,7 +236,6 @@ impl Volume {
         }
         *self.snapshot_notes.kept.lock() = rest;
         drop(changing);
-        history.merge_unwanted(&self.image);
         self.stop_tracking_if_unused()
     }
 }

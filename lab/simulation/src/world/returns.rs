@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{Change, CopyId, Event, Mode};
 use tidewater_volume::storage::{Directory, RESERVE_FILE};
-use tidewater_volume::{CHECKSUM_FILES, Volume};
+use tidewater_volume::{CHECKSUM_FILES, Volume, history_files};
 
 use super::{Peer, SavedState, World, new_copy};
 use crate::disk::{Fault, IMAGE, SavedImage};
@@ -115,8 +115,10 @@ impl World {
             (retired.filter(|it| it.close().is_ok())).and_then(|it| it.heritage(size_bytes));
         trace!("  the {peer:?} takes over an image, with {heritage:?}");
         // A real replica has a directory of its own.
+        let history = history_files(&host.disk).unwrap_or_default();
         for (name, _) in host.disk.list() {
-            let is_passed_on = heritage.is_some() && CHECKSUM_FILES.iter().any(|it| name == **it);
+            let is_passed_on = heritage.is_some()
+                && (CHECKSUM_FILES.iter().any(|it| name == **it) || history.contains(&name));
             if name != *IMAGE && name != *RESERVE_FILE && !is_passed_on {
                 host.disk.remove(&name).expect("the disk is sound");
             }

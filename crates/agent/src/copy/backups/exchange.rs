@@ -19,7 +19,7 @@ use crate::peer::handshake::{PeerRequest, PeerResponse, dial, send_response};
 
 /// How long either end waits for a frame. The first may have to wait for a long fold. It is a judgement.
 const FRAME_TIMEOUT: Duration = Duration::from_secs(15);
-/// The same for a frame that may have to wait for the heads of a large layer to be read.
+/// The same for a frame that may have to wait for a busy link, or for a large image to be synced.
 const LONG_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the standby may take to reach the owner's position. A standby that is further behind than this
 /// has raised an alert.
@@ -28,7 +28,10 @@ const POINT_TIMEOUT: Duration = Duration::from_secs(5);
 const POINT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// One end of the connection. An end that cannot go on closes it.
+#[derive(Debug)]
 pub(super) struct Exchange {
+    /// The bytes that a link carries for each byte that is sent.
+    pub overhead: f64,
     reader: FrameReader<ReadHalf<Connection>>,
     writer: FrameWriter<WriteHalf<Connection>>,
 }
@@ -54,8 +57,10 @@ impl Exchange {
     }
 
     fn over(connection: Connection) -> Self {
+        let overhead = crate::peer::socket_route::overhead(&connection);
         let (reader, writer) = tokio::io::split(connection);
         Self {
+            overhead,
             reader: FrameReader::new(reader, FRAME_BYTES_MAX),
             writer: FrameWriter::new(writer),
         }
@@ -76,11 +81,6 @@ impl Exchange {
 
     pub(super) async fn receive_with<T: DeserializeOwned>(&mut self) -> io::Result<(T, Bytes)> {
         timeout(LONG_TIMEOUT, self.reader.read()).await?
-    }
-
-    /// Like [`Exchange::receive`], for an answer that follows much work on the other end's drive.
-    pub(super) async fn receive_patiently<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        Ok(self.receive_with().await?.0)
     }
 
     pub(super) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
@@ -111,7 +111,7 @@ impl Exchange {
     }
 }
 
-/// Waits on a standby until `has_point` holds.
+/// Waits a few seconds until `has_point` holds.
 pub(super) async fn await_point(has_point: impl Fn() -> bool) -> io::Result<()> {
     let reached = async {
         while !has_point() {

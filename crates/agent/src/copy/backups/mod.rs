@@ -26,7 +26,7 @@ pub(crate) use self::owner::begin_backup;
 pub(super) use self::sharing::keep_shared;
 pub(crate) use self::sharing::take_change_record;
 pub(crate) use self::snapshot_transfer::take_snapshots;
-pub(super) use self::snapshot_transfer::{SentSnapshots, keep_sent};
+pub(super) use self::snapshot_transfer::{ReceivedSnapshots, SentSnapshots, keep_sent};
 use super::handle::LocalCopy;
 use super::open_backups::OpenBackup;
 use crate::context::CachedRecord;

@@ -46,9 +46,9 @@ impl CopyTask {
         let throttle = throttle.filter(|_| matches!(operation, HandoffOperation::Drain { .. }));
         let copy = Arc::clone(&self.copy);
         self.handoff.start(async move {
-            // This can take minutes, so it holds no turn.
+            // These can take minutes, so they hold no turn.
             if let HandoffOperation::Prepare(attempt) = operation
-                && let Err(reason) = renew_check(&copy, attempt).await
+                && let Err(reason) = check_and_complete(&copy, attempt).await
             {
                 return (HandoffEvent::Failed(reason), None);
             }
@@ -204,9 +204,15 @@ async fn run(
     match operation {
         HandoffOperation::Prepare(attempt) => prepare(copy, attempt).await?,
         HandoffOperation::Throttle(attempt) => {
-            let mirror = outgoing_move(copy, attempt)?.mirror;
+            let OutgoingMove { mirror, to, .. } = outgoing_move(copy, attempt)?;
+            // Frequent snapshots would otherwise end every attempt.
+            let no_snapshots = copy.hold_snapshots().await;
+            (copy.send_snapshots(&to, false).await).map_err(snapshots_failed)?;
             let guard = mirror.final_throttle().await.map_err(command_failed)?;
-            return Ok((HandoffEvent::Finished, Some(Box::new(guard))));
+            return Ok((
+                HandoffEvent::Finished,
+                Some(Box::new((guard, no_snapshots))),
+            ));
         }
         HandoffOperation::Drain { timeout: limit } => {
             timeout(limit, drain(copy))
@@ -244,6 +250,21 @@ fn command_failed(error: CommandError) -> HandoffAbort {
     HandoffAbort::StreamEnded
 }
 
+fn snapshots_failed(error: std::io::Error) -> HandoffAbort {
+    HandoffAbort::Snapshots(error.to_string())
+}
+
+/// Has the destination prove what it was not sent for this move, and gives it any snapshots that it lacks.
+async fn check_and_complete(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
+    renew_check(copy, attempt).await?;
+    let OutgoingMove { mirror, to, .. } = outgoing_move(copy, attempt)?;
+    let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
+    let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
+    let needs_check =
+        !job.may_fail_over && (record.is_promotion(job) || mirror.stats().has_old_image);
+    (copy.send_snapshots(&to, needs_check).await).map_err(snapshots_failed)
+}
+
 /// Checks that the registry takes changes and that guests can follow, and has the destination get ready for the cutover.
 async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
     // The destination gets any block that was passed on as lost, and that can be read by now.
@@ -251,8 +272,6 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
         let volume = Arc::clone(&copy.volume);
         unblock(move || volume.unreadable().retry(volume.image())).await;
     }
-    let sent = copy.send_snapshots(&outgoing_move(copy, attempt)?.to).await;
-    sent.map_err(|error| HandoffAbort::Snapshots(error.to_string()))?;
     check_registry(copy).await?;
     let checked_at = Instant::now();
     let own_probe = check_guests(copy, attempt).await?;
@@ -302,7 +321,7 @@ async fn drain(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     let to = (copy.status.borrow().outgoing_move.as_ref()).map(|it| it.to.copy);
     if !to.is_none_or(|to| copy.has_sent_snapshots(to)) {
         return Err(HandoffAbort::Snapshots(
-            "another has just been taken".into(),
+            "it has lost one, or another has just been taken".into(),
         ));
     }
     crash::point("source-before-go");

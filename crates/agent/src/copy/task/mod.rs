@@ -126,7 +126,7 @@ pub(crate) fn start(
         plain_group: Default::default(),
         backups: OpenBackups::default(),
         snapshots: Default::default(),
-        sent_snapshots: Default::default(),
+        received_snapshots: Default::default(),
         lent: Arc::default(),
         verifications: watch::Sender::default(),
         differed_in: None.into(),
@@ -195,7 +195,6 @@ impl CopyTask {
                 backups::keep_shared(&copy),
                 backups::keep_history(&copy),
                 super::snapshots::keep_current(&copy),
-                backups::keep_sent(&copy),
                 super::checksums::keep_checked(&copy),
                 async {
                     copy.context.await_version(Version::STAMPED_LOGS).await;

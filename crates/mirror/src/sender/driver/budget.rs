@@ -160,7 +160,7 @@ impl<'a> Budget<'a> {
             reader: Arc::clone(reader),
             mirror,
             route,
-            limit: Arc::default(),
+            limit: Arc::clone(&mirror.limit),
             sampler: RefCell::default(),
             queued_on: RefCell::default(),
             waited_at: Cell::default(),

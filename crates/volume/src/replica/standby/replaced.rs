@@ -33,6 +33,7 @@ impl Replica {
         if blocks.is_empty() {
             return Ok(());
         }
+        self.image.history().doubt_snapshots()?;
         let (data, list) = (format!("replaced-{id}.raw"), format!("replaced-{id}.txt"));
         self.keep([&data, &list], blocks, |bytes| {
             super::expect_room(&*self.directory, bytes)

@@ -275,3 +275,80 @@ fn snapshots_follow_their_disk_through_a_promotion_and_a_failover() -> Result<()
         disk.ensure_snapshots("ash", &known)
     })
 }
+
+/// Takes a snapshot of a disk that is full of data, and overwrites half of that.
+fn large_snapshot(disk: &KnownDisk, name: &str) -> Result<Known> {
+    let pieces = |bytes: u64| (0..bytes / MIB).map(|piece| (piece * MIB, MIB));
+    disk.write(pieces(SIZE_BYTES))?;
+    let known = disk.snapshot(name)?;
+    disk.write(pieces(SIZE_BYTES / 2)).map(|()| known)
+}
+
+#[test]
+fn a_move_is_ready_only_with_its_snapshots_and_a_return_does_not_send_them_again() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let known = [large_snapshot(&disk, "monday")?];
+        let held = cluster.hold("db", "birch")?;
+        let layers = cluster.node("birch").data_files()?.into_iter();
+        let layers = layers.filter(|it| it.to_string_lossy().contains("/layer."));
+        let layer_bytes: u64 = layers
+            .filter_map(|it| it.metadata().ok())
+            .map(|it| it.len())
+            .sum();
+        ensure!(layer_bytes >= SIZE_BYTES / 2, "only {layer_bytes} bytes");
+        cluster.operate(&format!("move abort {}", held.id))?;
+
+        cluster.operate("evacuate --host ash --wait")?;
+        let moves = cluster.operate("move list")?;
+        let bytes = moves
+            .as_array()
+            .context("no list")?
+            .iter()
+            .filter(|it| it["state"] == "completed");
+        let bytes: u64 = bytes.filter_map(|it| it["bytes_sent"].as_u64()).sum();
+        ensure!(bytes >= SIZE_BYTES * 3 / 2, "{moves}");
+        cluster.operate("host uncordon ash")?;
+        let back = cluster.move_to("db", "ash")?;
+        ensure!(back.bytes_sent < SIZE_BYTES / 8, "{back:?}");
+        disk.change()?;
+        disk.ensure_snapshots("ash", &known)
+    })
+}
+
+#[test]
+fn a_standby_that_has_lost_its_layers_gets_them_again_by_itself() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, birch) = (KnownDisk::create(cluster, "db", "")?, cluster.node("birch"));
+        disk.protect("--to birch --sync")?;
+        let known = snapshots(&disk, 2)?;
+        birch.stop()?;
+        let list = cluster.image("db", "birch")?.with_file_name("history");
+        std::fs::remove_file(&list)?;
+        birch.start()?;
+        wait_until("the standby to hold them", TIMEOUT, || {
+            let listed = cluster.operate("snapshot list db")?;
+            Ok(list.exists() && listed[0]["disks"][0]["hosts"][1] == "birch")
+        })?;
+        disk.await_standby()?;
+        cluster.operate("standby promote db")?;
+        disk.ensure_snapshots("birch", &known)
+    })
+}
+
+#[test]
+fn snapshots_outlast_a_change_of_their_files_mode() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, ash) = (KnownDisk::create(cluster, "db", "")?, cluster.node("ash"));
+        let known = snapshots(&disk, 2)?;
+        let image = cluster.image("db", "ash")?;
+        ash.stop()?;
+        for file in std::fs::read_dir(image.parent().context("no directory")?)? {
+            let path = file?.path();
+            std::fs::set_permissions(&path, path.metadata()?.permissions())?;
+        }
+        ash.start()?;
+        wait_for("the disk to be served", TIMEOUT, || disk.change())?;
+        disk.ensure_snapshots("ash", &known)
+    })
+}
