@@ -60,6 +60,8 @@ const FENCE_CHECK_AFTER: Duration = Duration::from_secs(8);
 const RETRY_MAX: Duration = Duration::from_millis(250);
 /// A search follows redirects without a pause only in its first tries, which bounds what a liar can cause.
 const PROMPT_REDIRECTS_MAX: u32 = 8;
+/// A write is sent anyway once its owner has given it this many routes, and no answer to a question. It is a judgement.
+const ASKS_MAX: u8 = 4;
 
 /// An [`OwnerProxy`] that can keep its route up while its guest is idle.
 #[derive(Debug)]
@@ -96,6 +98,10 @@ pub(crate) struct OwnerProxy {
     known_to: Mutex<Option<CopyId>>,
     /// Whether any owner has served a read or a write, so that the guest is no newcomer to those that follow.
     is_served: AtomicBool,
+    /// Whether a plain write is likely to be refused, because the last one was, or the disk was attached when the guest came.
+    expects_refusal: AtomicBool,
+    /// Held by the write that asks the owner whether that is still so.
+    asking: tokio::sync::Mutex<()>,
     /// Each write holds a reference to this until it has ended.
     writes: Arc<()>,
     /// The owner when the guest connected.
@@ -181,6 +187,7 @@ fn must_disconnect(why: &str) -> Error {
 
 impl OwnerProxy {
     pub(crate) fn new(host: &Arc<Host>, cached_record: CachedRecord, requester: Requester) -> Self {
+        let is_attached = !cached_record.record.attachments.live().is_empty();
         let size_bytes = cached_record.record.size_bytes;
         let write_session = cached_record.record.write_session();
         let group = (host.connections).group(cached_record.record.id, requester);
@@ -203,6 +210,8 @@ impl OwnerProxy {
             stamp: None.into(),
             known_to: None.into(),
             is_served: false.into(),
+            expects_refusal: is_attached.into(),
+            asking: Default::default(),
             writes: Arc::default(),
             first_owner,
             forbidden_warning: Once::new(),
@@ -254,8 +263,39 @@ impl OwnerProxy {
         } else if !context.has_version(Version::ONE_PLAIN_WRITER) {
             return Some(None);
         }
+        self.ask_remote(seat).await
+    }
+
+    /// Returns what keeps a plain write from being forwarded, if anything. One that is sent and gets no answer may have landed,
+    /// and can then only be failed. So one that is likely to be refused is not sent while the owner says that the disk is attached.
+    async fn foresee_refusal(&self, tries_left: &mut u8) -> Option<Error> {
+        let may_ask =
+            self.ticket().is_none() && self.host.context.has_version(Version::ONE_PLAIN_WRITER);
+        let seat = self.seat.get().filter(|_| may_ask && *tries_left > 0)?;
+        let _asking = self.asking.lock().await;
+        self.expects_refusal.load(Ordering::Relaxed).then_some(())?;
+        match self
+            .hung_up
+            .run_until_cancelled(self.ask_remote(seat))
+            .await
+            .flatten()
+        {
+            Some(None) => Some(Error::ReadOnly),
+            Some(Some(_)) => {
+                self.expects_refusal.store(false, Ordering::Relaxed);
+                None
+            }
+            None => {
+                *tries_left -= 1;
+                Some(Error::NotOwner)
+            }
+        }
+    }
+
+    async fn ask_remote(&self, seat: &Seat) -> Option<Answer> {
+        let (context, owner) = (&self.host.context, self.owner());
         let hello = PeerHello {
-            disk: record.id,
+            disk: self.record().id,
             copy: owner.copy,
             request: PeerRequest::Rivalry {
                 client: seat.client.clone(),
@@ -743,7 +783,7 @@ impl BlockDevice for OwnerProxy {
         let requester = self.requester;
         let mut route = self.route.lock().clone();
         let mut may_have_landed = false;
-        let mut counted = None;
+        let (mut counted, mut asks_left) = (None, ASKS_MAX);
         let mut search = None;
         let _write = request.is_write().then(|| Arc::clone(&self.writes));
         let refusal = loop {
@@ -760,7 +800,15 @@ impl BlockDevice for OwnerProxy {
                     .and_then(Result::ok)
                     .ok_or_else(gone)?;
             }
+            let may_be_refused = request.is_write()
+                && matches!(route.as_deref(), Some(Route::Remote(..)))
+                && self.expects_refusal.load(Ordering::Relaxed);
+            let foreseen = match may_be_refused && requester == Requester::Plain {
+                true => Box::pin(self.foresee_refusal(&mut asks_left)).await,
+                false => None,
+            };
             let reply = match route.as_deref() {
+                _ if foreseen.is_some() => foreseen.map(Err),
                 None => None,
                 // A forced start can end the write session of an owner that goes on serving.
                 Some(Route::Local(copy, since)) if copy.local_role().has_session_after(*since) => {
@@ -830,6 +878,7 @@ impl BlockDevice for OwnerProxy {
                 Err(error) => return Err(error),
             }
         };
+        (self.expects_refusal).fetch_or(refusal == Error::ReadOnly, Ordering::Relaxed);
         // A refusal promises that the write never landed, but an earlier try may have.
         Err(if may_have_landed && request.is_write() {
             Error::Io(refusal.to_string())

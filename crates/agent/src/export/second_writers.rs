@@ -209,7 +209,7 @@ pub(crate) fn answer(host: &Host, copy: &LocalCopy, client: &PlainClient) -> Opt
 
 fn answer_from(group: &Group, copy: &LocalCopy, client: &PlainClient) -> Option<Answer> {
     if is_attached(copy) {
-        return Some(None);
+        return copy.volume.gate().is_open().then_some(None);
     }
     let disk = copy.disk_name();
     let (mut writers, now) = (group.writers.lock(), Instant::now());
