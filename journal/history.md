@@ -52,4 +52,4 @@ That has not been measured. A batch's old blocks are read, then appended, then s
 ## Cost
 
 A copy with nothing to keep reads one flag for each batch, where it took a lock before. A backup's old blocks are now synced, once for each batch that is applied, and no guest's flush waits for that.
-A bad sector in an old block that is about to be overwritten still costs every instant of the chain.
+A bad sector in an old block that is about to be overwritten costs every backup and pin, and [snapshots only that block](snapshot-transfer.md).

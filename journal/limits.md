@@ -10,6 +10,13 @@ Most of the arguments about rollbacks have one form. Beside the faulty history t
 If every party that can be heard is in the same state in both, any rule does the same in both. P79 demands that the twin goes on with no operator, so the faulty history goes on too.
 The ways out are a sync standby, which makes each acknowledgement wait for a second machine, or an operator's word after every reboot.
 
+## A layer that loses its end together with the power
+
+A drive confirms a flush of a layer's newest blocks, the image overwrites those blocks, the drive then loses what it had confirmed, and the power fails within two seconds. The snapshot shows the new data in those blocks.
+The harmless twin is a power cut before that batch, whose guest had written the very data that the blocks held. Both have the same layer, the same list, the same image and the same log, and the witness has gone with the power.
+Only a second durable write between the layer's flush and the image's write could tell them apart. It would double the flushes of every batch, and rest on the same drive that has just lost a confirmed write.
+[The log's stamps](../docs/design-storage.md#the-log) leave the same gap. Without a power cut the witness notices such a loss, and after two seconds the list does.
+
 ## A postdated certificate that no agent has seen
 
 A guest's certificate is issued offline at 10:00, by a clock that says 10:30, and is not used. Its disk is deleted at 10:10, and another gets the name. In the harmless twin a right clock issues the same bytes at 10:30, for the new disk.

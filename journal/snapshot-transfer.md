@@ -21,9 +21,25 @@ Only the last was built.
 The header of `volume/volume/snapshot_transfer.rs` has it. The blocks that may differ are those that the owner has saved since the snapshot, and for a destination also those that it may still lack.
 Older snapshots follow newest first, each as its difference from the next. `volume/history/insertion.rs` puts the new layer before its anchor, and first shields the layer before from it.
 
-A handoff's preparation sends what is lacking, and its drain gives up if a snapshot has been taken since. A new snapshot waits up to 10 s for a sync standby.
+| question | choice | what lost, and why |
+| --- | --- | --- |
+| In which order are blocks sent? | In that of the layers, which are read 4 MiB at a time. | The first build went by the disk's order, through a view. That is two reads for each scattered block, one after the other. |
+| How does a broken connection resume? | The replica keeps the unfinished layer for five minutes, and lists the blocks that it has. | A cursor is smaller, but means nothing once a merge has changed the owner's layers. |
+| How does an owner know what a replica holds? | It asks every three seconds, and before each handoff. | It once remembered the answer. A standby that then lost its layers was never sent them again, and nothing said so. |
+| How is it paced? | At the stream's rank, within its `--limit`, and among its bytes. Up to 16 MiB go as a standby's catch-up does. | As a forwarded guest's requests, it went ahead of every move, and was not counted. |
+| What if the replica's image was wrong? | A repair, a block that cannot be read, or a first pass that starts over makes it doubt its snapshots, and the owner sends them anew. | To drop them at once could drop the last of one that the owner lacks. |
+| What of an old block that cannot be read? | A write with that block's checksum is a repair, and its data is saved as the old. Any other costs the snapshots that one block. | It once cost the whole chain. |
+| What does a return send? | Only the new snapshots, since an heir keeps its layers. It reads them against their checksums first, as a standby does before a promotion. | |
+
+A handoff keeps new snapshots waiting from its last question until its gate is closed. Otherwise a snapshot every second ended every attempt.
+
+## What went wrong
+
+- A resumed transfer also resumed an anchor that the owner had refused, so one lost race stopped a move for good. An offer now counts as unfinished only once it has been accepted.
+- The fill log seemed a danger, since its recovery erases blocks. It does so through `Image::write`, so the history saves them like any others.
 
 ## Cost
 
 A standby is sent the blocks that were overwritten between the snapshot and the offer, although it may have had them. A block that changed in several intervals is sent once for each, as it is stored.
-Nothing has been timed.
+The transfer has one connection and no compression. A restart of either agent starts the snapshot that was on its way over, but not those that had arrived.
+A block that was wrong without a checksum to show it, and that the guest overwrites before any comparison, stays wrong in that replica's snapshots.
