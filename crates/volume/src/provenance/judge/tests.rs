@@ -38,6 +38,7 @@ fn stop(it: &mut Evidence) {
         has_same_time: Some(true),
         edit: Some(Edit::Unchanged),
         has_last_sums_log: true,
+        has_last_history: true,
     };
 }
 
@@ -173,6 +174,26 @@ fn each_history_costs_just_what_it_must() {
         events.iter().for_each(|event| event(&mut evidence));
         assert_eq!(losses(judge(&evidence)), *expected, "{what}");
     }
+}
+
+#[test]
+fn snapshots_are_kept_only_with_the_image_that_they_were_saved_from() {
+    let keeps = |events: &[Event]| {
+        let mut evidence = killed_owner();
+        events.iter().for_each(|event| event(&mut evidence));
+        judge(&evidence).keeps_snapshots
+    };
+    for (what, events, losses) in HISTORIES {
+        let is_lost = ["checksums", "quarantined"]
+            .iter()
+            .any(|it| losses.contains(it));
+        let has_no_checksums = *what == "an imported file after a stop";
+        assert_eq!(keeps(events), !is_lost || has_no_checksums, "{what}");
+    }
+    // A backup from before the first snapshot is put over the directory, and leaves the layers there.
+    assert!(!keeps(
+        &[stop, copy, |it| it.closing.has_last_history = false]
+    ));
 }
 
 #[test]

@@ -13,8 +13,13 @@ fn between_two_writes(found: &[Content]) -> Vec<Breach> {
         let guest = scenario.open("ash", Export::Follow);
         scenario.write(guest, 0, Content::Stamp(1));
         scenario.flush(guest);
-        let (span, export) = (scenario.tick(), String::new());
-        scenario.disk().snapshots.push(Snapshot { span, export });
+        let snapshot = Snapshot {
+            span: scenario.tick(),
+            name: String::new(),
+            export: String::new(),
+            may_be_deleted: false,
+        };
+        scenario.disk().snapshots.push(snapshot);
         scenario.write(guest, 0, Content::Stamp(2));
         scenario.flush(guest);
         for content in found {
