@@ -66,8 +66,11 @@ if subject == 'guest':
     if fault == 'cut': path['loss'] = 1
     if fault == 'owner': birch.send_signal(signal.SIGSTOP)
     if fault == 'limit': tw('disk limit db --iops 50')
-    if fault == 'move': tw('move start db --to birch --limit 4MB --hold')
-    forever(step); began = time.monotonic(); time.sleep(5)
+    if fault == 'move': move = tw('move start db --to birch --limit 4MB --hold')['id']
+    forever(step)
+    # A first pass does not slow its guest.
+    if fault == 'move': await_('the end of the first pass', lambda: tw(f'move show {move}')['state'] in ('mirroring', 'ready'))
+    began = time.monotonic(); time.sleep(5)
     def loads(): return tw('top')['disks'] + ([] if fault == 'owner' else [tw('disk stats db')['recent']])
     is_named, looks = steadily(lambda: {next((cause for cause, share in load['causes'].items() if share > 0.7), None) for load in loads()})
     shown, now = loads()[0]['mean_seconds'], time.monotonic()
