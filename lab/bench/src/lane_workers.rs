@@ -149,7 +149,7 @@ fn all_cores_but(count: usize) -> Result<CpuSet> {
     Ok(cores)
 }
 
-fn numbered_entries(directory: &Path) -> impl Iterator<Item = i32> + use<> {
+pub(crate) fn numbered_entries(directory: &Path) -> impl Iterator<Item = i32> + use<> {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }

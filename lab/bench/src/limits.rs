@@ -14,7 +14,7 @@ use crate::{
 
 /// iperf3's goodput, in bytes a second, between two hosts with this cap.
 pub(crate) fn goodput(dir: &Path, link_mbit: u64) -> Result<f64> {
-    // iperf3 cannot be relied on to fill a faster link. Headers take about 1% of it.
+    // iperf3 cannot be relied on to fill a faster link. Headers would take 1% of it with jumbo frames.
     if link_mbit > 10_000 {
         return Ok(link_mbit as f64 * 1e6 / 8.0 * 0.99);
     }
@@ -37,6 +37,12 @@ pub(crate) fn goodput(dir: &Path, link_mbit: u64) -> Result<f64> {
         let bits = answer["end"]["sum_received"]["bits_per_second"].as_f64();
         Ok(bits.with_context(|| answer["error"].to_string())? / 8.0)
     })
+}
+
+/// The most data that TCP can carry in a second under this cap. The rig's packets have 1,500 bytes, and its caps count
+/// every header.
+pub(crate) fn tcp_bytes_per_second(link_mbit: u64) -> f64 {
+    link_mbit as f64 * 1e6 / 8.0 * 1448.0 / 1514.0
 }
 
 /// How long this machine's processors have waited for its hypervisor, all together and since it booted.

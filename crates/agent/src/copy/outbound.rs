@@ -336,6 +336,17 @@ async fn forget_all_but(
     false
 }
 
+/// Logs when a move that has got its turn first reaches each later phase.
+async fn log_progress(mut status: watch::Receiver<Status>) {
+    tracing::info!("the move has its turn");
+    if status.wait_for(|it| it.is_connected).await.is_ok() {
+        tracing::info!("the move is connected");
+    }
+    if status.wait_for(|it| it.is_caught_up).await.is_ok() {
+        tracing::info!("the move has caught up");
+    }
+}
+
 /// Runs one stream after another to one replica, until it is told to stop.
 struct Sender {
     copy: Arc<LocalCopy>,
@@ -351,7 +362,10 @@ impl Sender {
     /// A move has a `place` among the host's moves, and first waits for its turn.
     async fn keep_sending(self, mut place: Option<Place>) -> CopyId {
         if let Some(place) = &mut place {
+            tracing::info!("the move waits for its turn");
             self.stop.run_until_cancelled(place.turn()).await;
+            let progress = log_progress(self.mirror.status()).in_current_span();
+            tokio::spawn(self.stop.clone().run_until_cancelled_owned(progress));
         }
         let Self {
             copy,

@@ -1,6 +1,7 @@
 //! The main benchmark: hosts are emptied while their guests keep writing.
 
 mod bare;
+mod breakdown;
 mod felt;
 mod meter;
 mod mirror;
@@ -240,6 +241,7 @@ fn measure_limits<'a>(
         prepared_seconds: options.prepared_seconds.or(workload.prepared_s),
         timeout_seconds: options.timeout_seconds.unwrap_or(ample_seconds),
         wire_limit_seconds,
+        tcp_bytes_per_second: limits::tcp_bytes_per_second(workload.link_mbit),
         machine_limit_seconds,
         plain_copy,
         bare_guest_rates,

@@ -34,6 +34,11 @@ pub(super) trait Mover {
     /// that stay as well.
     fn poll(&mut self) -> Result<Vec<usize>>;
 
+    /// Follows the last poll.
+    fn stop_sampling(&mut self) -> Result<()> {
+        Ok(())
+    }
+
     /// Whether nothing else keeps the sources in use, once their disks have been handed over.
     fn is_finished(&self) -> bool {
         true

@@ -9,7 +9,7 @@ use tidewater_rig::{
     percentile,
 };
 
-use super::{mover::Mover, standbys};
+use super::{breakdown::Breakdown, mover::Mover, standbys};
 use crate::{
     drives::Drive,
     guest::{Attachment, Protocol},
@@ -30,11 +30,17 @@ pub(crate) struct Conditions {
     /// Kill a busy destination for good, once this fraction of the data has been sent
     #[arg(long, value_name = "FRACTION")]
     kill_destination_at: Option<f64>,
+    /// Also print where the time has gone: each disk's phases, the link's use, and what the agents' threads did
+    #[arg(long)]
+    breakdown: bool,
 }
 
 #[derive(Debug)]
 pub(super) struct Evacuation<'a> {
     cluster: &'a Cluster,
+    workload: &'a Workload,
+    plan: &'a [DiskPlan],
+    breakdown: Option<Breakdown>,
     disks: Vec<Imported<'a>>,
     conditions: Conditions,
     guests: Protocol,
@@ -95,8 +101,8 @@ pub(super) fn hosts(product: &Product, workload: &Workload, drives: &[Drive]) ->
 impl<'a> Evacuation<'a> {
     pub(super) fn prepare(
         cluster: &'a Cluster,
-        workload: &Workload,
-        plan: &[DiskPlan],
+        workload: &'a Workload,
+        plan: &'a [DiskPlan],
         drives: &[Drive],
         conditions: Conditions,
         guests: Protocol,
@@ -143,6 +149,9 @@ impl<'a> Evacuation<'a> {
         let killed = None;
         Ok(Self {
             cluster,
+            workload,
+            plan,
+            breakdown: None,
             disks,
             conditions: Conditions {
                 follow: conditions.follow || workload.guests_stay,
@@ -157,6 +166,10 @@ impl<'a> Evacuation<'a> {
             lags_seconds,
             killed,
         })
+    }
+
+    fn nodes(&self, hosts: &[String]) -> Vec<&Node> {
+        hosts.iter().map(|host| self.cluster.node(host)).collect()
     }
 
     fn kill_if_due(&mut self) -> Result<()> {
@@ -237,6 +250,12 @@ impl Mover for Evacuation<'_> {
         if let Some(id) = &self.prepared {
             args = vec!["evacuation", "start", id, "--wait", "--json"];
         }
+        if self.conditions.breakdown {
+            let destinations = names("destination", self.workload.destinations);
+            let processes = |hosts| self.nodes(hosts).into_iter().filter_map(Node::process_id);
+            let sides = [&self.sources, &destinations].map(|it| processes(it).collect());
+            self.breakdown = Some(Breakdown::start(sides));
+        }
         let patient = self.cluster.cli().with_timeout(Duration::from_hours(24));
         self.command = Some(
             self.sandbox()
@@ -275,6 +294,15 @@ impl Mover for Evacuation<'_> {
         Ok(completed
             .filter_map(|job| self.disks.iter().position(|d| d.name == job.disk))
             .collect())
+    }
+
+    fn stop_sampling(&mut self) -> Result<()> {
+        if let Some(breakdown) = self.breakdown.take() {
+            let (sources, workload) = (self.nodes(&self.sources), self.workload);
+            let tables = breakdown.finish(self.plan, &sources, workload.link_mbit)?;
+            eprintln!("### {}\n\n{tables}", workload.name);
+        }
+        Ok(())
     }
 
     fn is_finished(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Runs one contender's evacuation: it starts the guests, orders the evacuation, takes the figures
 //! and checks every byte. A contender is one build of Tidewater or one configuration of QEMU.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result};
 use tidewater_rig::image;
@@ -15,7 +15,7 @@ use crate::{
     guest::{Guest, Record},
     ledger::Ledger,
     report::Figures,
-    units::{mib, now, sleep},
+    units::{highest, mib, now, sleep},
     workload::DiskPlan,
 };
 
@@ -34,6 +34,8 @@ pub(super) struct Trial<'a> {
     pub(super) prepared_seconds: Option<f64>,
     pub(super) timeout_seconds: f64,
     pub(super) wire_limit_seconds: f64,
+    /// The most data that one source's link can carry in a second.
+    pub(super) tcp_bytes_per_second: f64,
     /// NaN if it was not measured.
     pub(super) machine_limit_seconds: f64,
     /// A plain copy, and the share that the worst guest keeps beside it. They are measured only on drives.
@@ -163,6 +165,7 @@ impl Trial<'_> {
                 read_at = ended;
             }
             if over {
+                mover.stop_sampling()?;
                 return Ok(Course {
                     baseline_began,
                     baseline_ended: preparation.as_ref().map_or(ordered, |_| preparing_from),
@@ -249,7 +252,7 @@ impl Trial<'_> {
         records: &[Option<Record>],
         figures: &mut Figures,
     ) -> Result<()> {
-        let mut source_bytes = 0;
+        let mut source_bytes = BTreeMap::<usize, u64>::new();
         let mut destination_bytes = 0;
         for (number, (disk, record)) in self.plan.iter().zip(records).enumerate() {
             let moved = course.handed_over[number].is_some();
@@ -266,7 +269,7 @@ impl Trial<'_> {
                 let (source, destination) = mover.images(number)?;
                 let twin = (!mover.guests_follow() || record.is_none()).then_some(&*source);
                 ledger.check_with_twin(&disk.content, &destination, twin)?;
-                source_bytes += image::allocated_bytes(&source)?;
+                *source_bytes.entry(disk.host).or_default() += image::allocated_bytes(&source)?;
                 destination_bytes += image::allocated_bytes(&destination)?;
                 if disk.standby
                     && course.is_finished
@@ -278,8 +281,14 @@ impl Trial<'_> {
         }
         figures.cost(
             "space_over_source",
-            destination_bytes as f64 / source_bytes as f64,
+            destination_bytes as f64 / source_bytes.values().sum::<u64>() as f64,
         );
+        // The wire limit leaves out what guests have added since the disks were made, and most of the headers.
+        let fullest_bytes = highest(source_bytes.values().map(|bytes| *bytes as f64));
+        let least_seconds = fullest_bytes / self.tcp_bytes_per_second;
+        figures.cost("exact_limit_s", least_seconds);
+        let seconds = figures.value("time_s").unwrap_or(f64::NAN);
+        figures.cost("over_exact_limit", seconds / least_seconds);
         Ok(())
     }
 }

@@ -35,6 +35,12 @@ impl Job {
         self
     }
 
+    /// Describes the job in a few words.
+    pub(crate) fn summary(&self) -> String {
+        let sizes = self.text("bs").unwrap_or_else(|| "mixed".into());
+        format!("{} {sizes}", self.text("rw").unwrap_or_default())
+    }
+
     pub(crate) fn writes(&self) -> bool {
         self.text("rw")
             .is_some_and(|rw| rw.contains("write") || rw.contains("rw"))
