@@ -251,6 +251,12 @@ pub trait File: Debug + Send + Sync {
     /// The first byte from `offset` on that is not in a hole.
     fn seek_data(&self, offset: u64) -> io::Result<Option<u64>>;
 
+    /// Like [`File::seek_data`] within `bytes`. That walks all blocks which have been allocated ahead of their writes, so
+    /// whoever asks about one range must use this.
+    fn seek_data_in(&self, bytes: &ByteRange) -> io::Result<Option<u64>> {
+        Ok(self.seek_data(bytes.start)?.filter(|at| *at < bytes.end))
+    }
+
     /// The first byte from `offset` on that is in a hole, or the file's end. This may walk the whole
     /// file, so use [`data_in`] instead.
     fn seek_hole(&self, offset: u64) -> io::Result<u64>;
@@ -489,11 +495,11 @@ pub fn data_in(file: &dyn File, bytes: ByteRange) -> impl Iterator<Item = io::Re
     let mut next = move || {
         let from = std::mem::replace(&mut offset, end);
         let found = if from < end {
-            file.seek_data(from)?
+            file.seek_data_in(&(from..end))?
         } else {
             None
         };
-        let Some(start) = found.filter(|start| *start < end) else {
+        let Some(start) = found else {
             return Ok(None);
         };
         // A trim may come between the two seeks. Calling a hole data is harmless.

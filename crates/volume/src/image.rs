@@ -347,8 +347,13 @@ impl Image {
 
     /// Whether all of `bytes` is rightly a hole. It blocks.
     pub fn is_hole(&self, bytes: &ByteRange) -> io::Result<bool> {
-        let next_data = self.seek_data(bytes.start)?;
-        Ok(next_data.is_none_or(|data| data >= bytes.end) && self.first_data_in(bytes)?.is_none())
+        Ok(!self.may_have_data(bytes)? && self.first_data_in(bytes)?.is_none())
+    }
+
+    /// Whether the file system calls any of `bytes` data.
+    pub(crate) fn may_have_data(&self, bytes: &ByteRange) -> io::Result<bool> {
+        let (data, moving) = (self.moving).search(bytes, || self.file.seek_data_in(bytes));
+        Ok(data?.is_some() || moving.is_some())
     }
 
     /// Fails if the checksums show that any of `blocks` has wrongly become a hole. Such a block is no hole afterwards.

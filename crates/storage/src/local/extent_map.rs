@@ -66,9 +66,33 @@ pub(super) fn data_end(file: &fs::File, bytes: &ByteRange) -> Option<u64> {
     (end > bytes.start).then_some(end)
 }
 
+/// What the map says of the first data in a range.
+pub(super) enum DataStart {
+    At(u64),
+    Nowhere,
+    /// There is no map, or the range begins with unwritten blocks, whose data may be in the page cache.
+    Unknown,
+}
+
+/// Looks for the first data in `bytes`. On ext4 the map comes from the same source as `SEEK_DATA`, and has buffered writes too.
+pub(super) fn data_start(file: &fs::File, bytes: &ByteRange) -> DataStart {
+    match ask_for(file, bytes, 1).map(|mut found| found.next()) {
+        Ok(None) => DataStart::Nowhere,
+        Ok(Some(first)) if first.flags & UNWRITTEN == 0 => {
+            DataStart::At(first.logical.max(bytes.start))
+        }
+        _ => DataStart::Unknown,
+    }
+}
+
+/// Returns whether any of the first extents in `bytes` has been written.
+pub(super) fn has_written_blocks(file: &fs::File, bytes: &ByteRange) -> bool {
+    extents(file, bytes).is_some_and(|mut found| found.any(|it| it.flags & UNWRITTEN == 0))
+}
+
 /// Returns whether any of `bytes` has blocks, written or not, as far as the file system tells.
 pub(super) fn takes_space(file: &fs::File, bytes: &ByteRange) -> bool {
-    extents(file, bytes).is_some_and(|mut found| found.next().is_some())
+    ask_for(file, bytes, 1).is_ok_and(|mut found| found.next().is_some())
 }
 
 /// Like [`takes_space`], but fails if the file system does not tell. A tmpfs has no map, and tells by its pages.

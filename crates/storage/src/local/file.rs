@@ -19,6 +19,7 @@ use tidewater_device::Buffer;
 use tidewater_ownership::DiskId;
 
 use super::direct::Direct;
+use super::extent_map::DataStart;
 use super::{Flusher, Receipt, drives, extent_map, imported};
 use crate::error::VolumeError;
 use crate::queue::{
@@ -45,6 +46,7 @@ pub(super) struct LocalFile {
     plain: Arc<fs::File>,
     /// Opened when it is first needed.
     direct: OnceLock<Arc<Direct>>,
+    is_on_ext4: OnceLock<bool>,
     is_huge_on_ext4: OnceLock<bool>,
     /// Set when a queued write has had to allocate its own blocks, until a batch has needed none.
     has_allocated_late: AtomicBool,
@@ -67,6 +69,7 @@ impl LocalFile {
             has_drive_cache: drive.has_cache,
             plain: Arc::new(file),
             direct: OnceLock::new(),
+            is_on_ext4: OnceLock::new(),
             is_huge_on_ext4: OnceLock::new(),
             has_allocated_late: false.into(),
             has_failed_sync: false.into(),
@@ -208,10 +211,16 @@ impl LocalFile {
         self.cache.confirm().await
     }
 
-    fn is_huge_on_ext4(&self) -> bool {
-        *self.is_huge_on_ext4.get_or_init(|| {
+    fn is_on_ext4(&self) -> bool {
+        *self.is_on_ext4.get_or_init(|| {
             let system = rustix::fs::fstatfs(&self.plain);
             system.is_ok_and(|system| system.f_type == libc::EXT4_SUPER_MAGIC)
+        })
+    }
+
+    fn is_huge_on_ext4(&self) -> bool {
+        *self.is_huge_on_ext4.get_or_init(|| {
+            self.is_on_ext4()
                 && self
                     .length()
                     .is_ok_and(|bytes| bytes >= HUGE_IMAGE_BYTES_MIN)
@@ -227,9 +236,9 @@ impl LocalFile {
     /// A failure only skips the allocation. The write that follows reports any error that matters.
     /// Returns whether it has tried.
     fn allocate_if_isolated(&self, bytes: ByteRange) -> bool {
-        let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
-        let is_isolated = next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
-            && !self.takes_space(&bytes);
+        let nearby = bytes.start.saturating_sub(NEARBY_BYTES)..bytes.end;
+        let is_isolated = !self.takes_space(&nearby)
+            || !(self.takes_space(&bytes) || extent_map::has_written_blocks(&self.plain, &nearby));
         if is_isolated && let Err(error) = self.allocate(bytes) {
             tracing::debug!(%error, "cannot allocate blocks ahead of a write");
         }
@@ -467,6 +476,17 @@ impl File for LocalFile {
         match rustix::fs::seek(&self.plain, SeekFrom::Data(offset)) {
             Err(Errno::NXIO) => Ok(None),
             result => Ok(Some(result?)),
+        }
+    }
+
+    fn seek_data_in(&self, bytes: &ByteRange) -> io::Result<Option<u64>> {
+        let mapped = (self.is_on_ext4()).then(|| extent_map::data_start(&self.plain, bytes));
+        match mapped {
+            Some(DataStart::Nowhere) => Ok(None),
+            Some(DataStart::At(offset)) => Ok(Some(offset)),
+            Some(DataStart::Unknown) | None => {
+                Ok(self.seek_data(bytes.start)?.filter(|at| *at < bytes.end))
+            }
         }
     }
 

@@ -389,6 +389,15 @@ impl Checksums {
         Ok(edges)
     }
 
+    /// Returns the file's first `data` in `bytes`, or an earlier damaged block. That is never a hole, or it would be copied as
+    /// zeroes and no trim would reach it.
+    fn or_damage(&self, data: Option<u64>, bytes: &ByteRange) -> Option<u64> {
+        let state = self.state.lock();
+        let damaged = state.damaged.range(bytes.start / BLOCK_BYTES..).next();
+        let damaged = damaged.map(|(block, _)| bytes.start.max(block * BLOCK_BYTES));
+        (data.into_iter().chain(damaged).min()).filter(|at| *at < bytes.end)
+    }
+
     /// Runs `work`, which replaces the whole blocks `bytes` without a write, and then makes the change `outcome`.
     #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn replace(
@@ -485,13 +494,12 @@ impl File for Checksums {
         Ok(())
     }
 
-    /// A damaged block is never a hole, or it would be copied as zeroes and no trim would reach it.
     fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
-        let data = self.file.seek_data(offset)?;
-        let state = self.state.lock();
-        let damaged = state.damaged.range(offset / BLOCK_BYTES..).next();
-        let damaged = damaged.map(|(block, _)| offset.max(block * BLOCK_BYTES));
-        Ok(data.into_iter().chain(damaged).min())
+        Ok(self.or_damage(self.file.seek_data(offset)?, &(offset..u64::MAX)))
+    }
+
+    fn seek_data_in(&self, bytes: &ByteRange) -> io::Result<Option<u64>> {
+        Ok(self.or_damage(self.file.seek_data_in(bytes)?, bytes))
     }
 
     fn seek_hole(&self, offset: u64) -> io::Result<u64> {

@@ -53,8 +53,8 @@ impl Image {
         let span = first.bytes().start..last.bytes().end;
         self.check()?;
         Ok(writes.iter().all(|it| it.data().is_none())
-            && self.is_hole(&span)?
-            && !self.has_spare_blocks(&span))
+            && !self.has_spare_blocks(&span)
+            && self.is_hole(&span)?)
     }
 
     /// Punches a hole. Part of a block cannot become a hole, so it is overwritten like any data.

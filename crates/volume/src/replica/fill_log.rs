@@ -94,18 +94,13 @@ impl FillLog {
             return make();
         }
         let (mut filled, mut trimmed) = (Runs::new(), Runs::new());
-        // One search answers for all the holes up to the next data.
-        let mut hole = 0..0;
         for write in net_effect(writes) {
-            let bytes = write.bytes();
+            let blocks = BlockRange::inside(write.bytes());
             if write.data().is_some() {
                 filled.push(write.blocks());
-                continue;
-            } else if bytes.start < hole.start || bytes.end > hole.end {
-                hole = bytes.start..self.image.seek_data(bytes.start)?.unwrap_or(u64::MAX);
+            } else if !blocks.is_empty() && self.image.may_have_data(&write.bytes())? {
+                trimmed.push(blocks);
             }
-            let blocks = BlockRange::inside(bytes.clone());
-            trimmed.extend((hole.end < bytes.end && !blocks.is_empty()).then_some(blocks));
         }
         if !trimmed.is_empty()
             && let Some(writer) = &mut *self.writer.lock()
