@@ -555,6 +555,9 @@ pub struct CopyReport {
     /// The copy's snapshots. Their space is no part of `allocated_bytes`.
     #[serde(default, skip_serializing_if = "SnapshotReport::is_empty")]
     pub snapshots: SnapshotReport,
+    /// For an owner, an estimate of the number of pieces in which its data lies, if there are many.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pieces: Option<u64>,
     /// How many bytes the guest writes each second.
     pub write_bytes_per_second: u64,
     /// How many write requests the guest makes each second.

@@ -23,6 +23,10 @@ const MOVES_PER_SLACK_SOURCE: usize = 4;
 /// The moves that a source gets if its disks are so small that they would all be copied before the
 /// planner's next round.
 const SMALL_MOVES_PER_SOURCE: usize = 16;
+/// A source gets this many [scattered](is_scattered) moves beside its others.
+const SCATTERED_MOVES_PER_SOURCE: usize = 4;
+/// What a file system needs for each piece of an image, one after another (journal/scattered-disks.md).
+const PIECE_SECONDS: f64 = 50e-6;
 /// A source gets no more moves once this many linger (see [`Load::lingering`]). Each one keeps two
 /// devices busy with its guest's writes, which may be what holds them all up.
 const LINGERING_PER_SOURCE: usize = 3;
@@ -57,6 +61,8 @@ struct Load {
     /// How many moves would take the whole link if they could: they are copying, are in contact
     /// with their destinations, and have no low rate limit.
     unlimited: usize,
+    /// How many more are copying, but are too [scattered](is_scattered) for that.
+    scattered: usize,
     bytes_remaining: u64,
     bytes_per_second: u64,
     /// How many of those have not yet run for [`WARM_UP_SECONDS`].
@@ -96,7 +102,7 @@ pub(super) struct Links {
 }
 
 impl Load {
-    fn add(&mut self, disk: &Disk, job: &Job, link: Option<u64>) {
+    fn add(&mut self, disk: &Disk, job: &Job, link: Option<u64>, is_scattered: bool) {
         self.bytes_per_second = self.bytes_per_second.saturating_add(job.bytes_per_second);
         let is_limited = job
             .limit_bytes_per_second
@@ -109,10 +115,14 @@ impl Load {
         let is_copied = job.bytes_remaining <= disk.allocated_bytes / 100;
         self.lingering += usize::from(is_warmed_up && (is_silent || is_copied));
         if !is_silent {
-            self.unlimited += 1;
             self.guest_load += disk.load();
-            self.bytes_remaining = self.bytes_remaining.saturating_add(job.bytes_remaining);
             self.warming_up += usize::from(!is_warmed_up);
+            if is_scattered {
+                self.scattered += 1;
+            } else {
+                self.unlimited += 1;
+                self.bytes_remaining = self.bytes_remaining.saturating_add(job.bytes_remaining);
+            }
         }
     }
 
@@ -153,6 +163,14 @@ fn link(sites: &Sites, host: &HostName) -> Option<u64> {
             .max(uplink / 10)
             .max(1)
     })
+}
+
+/// Whether the disk's data lies in so many pieces that those, and not a link, set the time of its move. Such a move
+/// would leave the link idle if it came last, so it begins first, and others fill the link beside it.
+pub(super) fn is_scattered(sites: &Sites, disk: &Disk) -> bool {
+    let cap = (disk.job.as_ref()).and_then(|job| sites.cap_between(&disk.owner, &job.to));
+    let link = link(sites, &disk.owner).unwrap_or(ASSUMED_UPLINK);
+    cap.is_none() && disk.pieces as f64 * PIECE_SECONDS * link as f64 > disk.allocated_bytes as f64
 }
 
 /// Whether so little is left of a move from `source` that it could not get in the way of another.
@@ -239,20 +257,20 @@ impl Links {
             // It has needed no turn, and leaves the link to a copy.
             return;
         }
-        let link = link(sites, &disk.owner);
+        let (link, is_scattered) = (link(sites, &disk.owner), is_scattered(sites, disk));
         self.sources
             .entry(disk.owner.clone())
             .or_default()
-            .add(disk, job, link);
+            .add(disk, job, link, is_scattered);
         if let Some(drive) = disk.drive {
             let load = self.drives.entry((disk.owner.clone(), drive)).or_default();
-            load.add(disk, job, link);
+            load.add(disk, job, link, is_scattered);
         }
         if let Some((rack, _)) = sites.cap_between(&disk.owner, &job.to) {
             self.racks
                 .entry(rack.to_owned())
                 .or_default()
-                .add(disk, job, link);
+                .add(disk, job, link, is_scattered);
             let senders = self.rack_senders.entry(rack.to_owned()).or_default();
             senders.extend(job.is_copying().then(|| disk.owner.clone()));
         }
@@ -269,7 +287,15 @@ impl Links {
     }
 
     pub(super) fn moves_from(&self, host: &HostName) -> usize {
-        self.source(host).unlimited
+        self.source(host).unlimited + self.source(host).scattered
+    }
+
+    /// Refuses another [scattered](is_scattered) move from `from` if it has enough of those.
+    pub(super) fn check_scattered(&self, from: &HostName) -> Result<(), Wait> {
+        let load = self.source(from);
+        (load.scattered < SCATTERED_MOVES_PER_SOURCE && load.lingering < LINGERING_PER_SOURCE)
+            .then_some(())
+            .ok_or_else(|| Wait::SourceLink(from.clone()))
     }
 
     /// Refuses another move from `from` if its link has enough, and so has the `drive` that the disk is

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use tidewater_ownership::{DiskId, HostName, Refusal};
 
-use super::admission::{ASSUMED_UPLINK, AllLinks};
+use super::admission::{ASSUMED_UPLINK, AllLinks, is_scattered};
 use super::fitness::NoPlace;
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
 use super::placement::{Purpose, is_allowed, place_together, sample_size};
@@ -180,7 +180,7 @@ impl Round {
 
     /// Gives every disk that must leave a queued move. Disks whose guests are busiest for their
     /// size go first: until they leave, they compete with every copy for the device, they grow, and
-    /// their standbys take a share of the link.
+    /// their standbys take a share of the link. Only scattered disks go before them, the slowest first.
     fn queue(&mut self, groups: &mut [Group]) {
         let intensity = |group: &Group| {
             let sum = |of: fn(&Disk) -> f64| -> f64 {
@@ -194,6 +194,10 @@ impl Round {
             (sum(Disk::load) + to_standbys) / sum(|disk| disk.allocated_bytes as f64).max(1.0)
         };
         groups.sort_by(|one, other| intensity(other).total_cmp(&intensity(one)));
+        groups.sort_by_cached_key(|group| {
+            let pieces = self.members(group).map(|disk| disk.pieces).max();
+            Reverse(pieces.filter(|_| self.is_scattered(group)))
+        });
         // A VM that may go anywhere must not take the place of one that has few hosts to choose from.
         groups.sort_by_key(|group| Reverse(self.disks[group[0]].wants.needs.require.len()));
         groups.sort_by_key(|group| self.order(group).rank);
@@ -401,8 +405,10 @@ impl Round {
                     | Wait::NotServed(_)
                     | Wait::Paused),
                 ) => self.wait(group, &wait),
-                // A later disk may be on a drive that has no move yet.
-                Err(wait @ Wait::SourceLink(_)) if self.disks[group[0]].drive.is_some() => {
+                // A later disk may be on a drive that has no move yet, or may fill the link.
+                Err(wait @ Wait::SourceLink(_))
+                    if self.disks[group[0]].drive.is_some() || self.is_scattered(group) =>
+                {
                     self.wait(group, &wait)
                 }
                 Err(wait) => {
@@ -433,7 +439,9 @@ impl Round {
             return Err(Wait::NotServed(source.clone()));
         }
         let takes_turns = !order.all_at_once && self.needs_link(group);
-        if takes_turns {
+        if takes_turns && self.is_scattered(group) {
+            self.links.of(order).check_scattered(source)?;
+        } else if takes_turns {
             let drive = self.disks[group[0]].drive;
             self.links
                 .of(order)
@@ -455,6 +463,10 @@ impl Round {
         self.activate(group);
         self.admit_queued(group);
         Ok(())
+    }
+
+    fn is_scattered(&self, group: &Group) -> bool {
+        (self.members(group)).all(|disk| is_scattered(&self.sites, disk))
     }
 
     /// Whether the group has more to do than to compare small disks with the stale copies that they go back to.

@@ -77,6 +77,8 @@ pub struct Disk {
     pub is_served: bool,
     /// How much data the disk holds, and so how much a move must copy.
     pub allocated_bytes: u64,
+    /// In how many pieces that data lies, or zero if they are few.
+    pub pieces: u64,
     /// How many bytes the guest writes each second.
     pub write_bytes_per_second: u64,
     /// How many write requests the guest makes each second.

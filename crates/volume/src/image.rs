@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use tidewater_device::{Buffer, Extent};
 
 pub(crate) use self::bad_sectors::TRIAL_FILE;
+pub use self::density::Density;
 use self::failed_reads::FailedReads;
 use self::heat_map::WriteHeatMap;
 use self::moving_block::MovingBlock;

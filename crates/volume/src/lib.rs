@@ -55,7 +55,7 @@ pub use history::{
     Differences, FrozenView, OldRun, READERS_BYTES_MAX, ReaderBudget, Terms, history_files,
     is_layer_file,
 };
-pub use image::{Image, UnreadableBlocks};
+pub use image::{Density, Image, UnreadableBlocks};
 pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};

@@ -378,6 +378,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             durable: Position::default(),
             allocated_bytes: 0,
             data_bytes: None,
+            pieces: None,
             write_bytes_per_second: 0,
             writes_per_second: 0,
             flushes_per_second: 0,

@@ -85,8 +85,7 @@ pub(crate) struct LocalCopy {
     pub(super) repairing: tokio::sync::Mutex<()>,
     pub migrating: Migrating,
     pub probation: Probation,
-    /// How much of a thick image is data, and when that is to be counted again.
-    pub counted_data: parking_lot::Mutex<Option<(u64, std::time::Instant)>>,
+    pub census: parking_lot::Mutex<Option<super::census::Census>>,
     /// The free space for lack of which the last stream to this copy has ended, or zero.
     pub awaited_free_bytes: std::sync::atomic::AtomicU64,
     pub(super) findings: super::faults::Findings,

@@ -14,6 +14,7 @@
 mod attachments;
 mod audit;
 mod backups;
+pub(crate) mod census;
 mod change_records;
 mod checksums;
 mod command;

@@ -87,7 +87,8 @@ impl LocalCopy {
             durable: volume.vouched_position(),
             open_id: self.open_id(),
             allocated_bytes: volume.image().allocated_bytes(),
-            data_bytes: self.counted_data.lock().map(|(bytes, _)| bytes),
+            data_bytes: self.counted_data_bytes(),
+            pieces: self.counted_pieces(),
             write_bytes_per_second,
             writes_per_second: meters.writes.rate(activity.writes, now),
             flushes_per_second: meters.flushes.rate(activity.flushes, now),
@@ -227,7 +228,7 @@ impl LocalCopy {
             move_stats,
             // A thin disk grows while its move waits.
             bytes_remaining: if stats.is_waiting {
-                let counted = self.counted_data.lock().map(|(bytes, _)| bytes);
+                let counted = self.counted_data_bytes();
                 counted.unwrap_or_else(|| self.volume.image().allocated_bytes())
             } else {
                 stats.bytes_remaining

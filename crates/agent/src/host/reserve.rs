@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use tidewater_ownership::CopyId;
 use tidewater_space::Margins;
@@ -13,6 +13,7 @@ use tidewater_volume::storage::is_out_of_space;
 
 use crate::chores;
 use crate::config::Config;
+use crate::copy::census;
 use crate::drives::Drive;
 use crate::drives::space::Space;
 use crate::host::Host;
@@ -83,7 +84,7 @@ pub(crate) async fn keep_reserve(host: Arc<Host>, mount: usize) {
         let result;
         (result, sizes) = chores::run(move || {
             let tended = (resize(&host, &drive), watch_growth(&host, &drive, &sizes));
-            count_data(&host, &drive);
+            census::take_due(host.copies(), &drive);
             tended
         })
         .await;
@@ -124,31 +125,6 @@ fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
         bytes = bytes.max(reserve.wanted_bytes());
     }
     (reserve.resize(bytes)).and(keep_spares(drive, &space, disks.len()))
-}
-
-/// Estimates how much data each thick copy has. A count that takes long is repeated seldom.
-fn count_data(host: &Host, drive: &Arc<Drive>) {
-    /// A thousandth of a processor for each copy. It is a judgement.
-    const REST_PER_WORK: u32 = 1000;
-    /// The reserve waits meanwhile, so no further count begins after this long. It is a judgement.
-    const ROUND_MAX: Duration = Duration::from_millis(20);
-    let (mut copies, round_began) = (host.copies(), Instant::now());
-    copies.retain(|copy| Arc::ptr_eq(&copy.drive, drive));
-    copies.sort_by_cached_key(|copy| copy.counted_data.lock().map(|(_, due)| due));
-    for copy in copies {
-        let (image, began, known) = (
-            copy.volume.image(),
-            Instant::now(),
-            *copy.counted_data.lock(),
-        );
-        if !image.is_thick() {
-            *copy.counted_data.lock() = None;
-        } else if known.is_none_or(|(_, due)| began >= due) && began < round_began + ROUND_MAX {
-            let count = image.estimate_data_bytes(0..image.size_bytes()).ok();
-            *copy.counted_data.lock() =
-                count.map(|it| (it, began + began.elapsed() * REST_PER_WORK));
-        }
-    }
 }
 
 /// Asks for room if an owner or a standby has grown since it had the space `before`. Stale copies then give

@@ -634,6 +634,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         open_id: 0,
         allocated_bytes: ALLOCATED_BYTES,
         data_bytes: None,
+        pieces: None,
         write_bytes_per_second: 0,
         writes_per_second: 0,
         flushes_per_second: 0,

@@ -67,6 +67,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         thick_bytes: 0,
         is_served: true,
         allocated_bytes: TERABYTE,
+        pieces: 0,
         write_bytes_per_second: 0,
         writes_per_second: 0,
         flushes_per_second: 0,

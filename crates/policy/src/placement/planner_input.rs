@@ -129,6 +129,7 @@ pub fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         thick_bytes: capacity::thick_bytes(record),
         is_served: cluster.is_serving(record),
         allocated_bytes: cluster.bytes_of_data(&record.owner),
+        pieces: owner.and_then(|copy| copy.pieces).unwrap_or(0),
         write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
         writes_per_second: owner.map_or(0, |copy| copy.writes_per_second),
         flushes_per_second: owner.map_or(0, |copy| copy.flushes_per_second),

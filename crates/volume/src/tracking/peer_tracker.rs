@@ -156,7 +156,10 @@ impl PeerTracker {
         let unscanned = self.backlog().unscanned();
         match unscanned.start == 0 && !self.image.is_thick() {
             true => Ok(self.image.allocated_bytes()),
-            false => self.image.estimate_data_bytes(self.bytes(unscanned)),
+            false => Ok(self
+                .image
+                .estimate_density(self.bytes(unscanned))?
+                .data_bytes),
         }
     }
 

@@ -136,7 +136,7 @@ pub(crate) fn start(
         shared_attachments: Default::default(),
         probation: super::limping::Probation::default(),
         awaited_free_bytes: 0.into(),
-        counted_data: None.into(),
+        census: None.into(),
         findings: Default::default(),
         doubts_renewed: 0.into(),
         stopped: CancellationToken::new(),

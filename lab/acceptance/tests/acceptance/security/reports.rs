@@ -82,6 +82,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
 fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport {
     CopyReport {
         data_bytes: None,
+        pieces: None,
         attachments: Default::default(),
         may_be_incomplete: false,
         is_retiring: false,
