@@ -30,6 +30,6 @@ pub(crate) static LEND: ThreadPool = ThreadPool::new("lend", 8, 8);
 /// Copies the first contents of new disks. Each has up to eight reads and one write under way.
 pub(crate) static FILL: ThreadPool = ThreadPool::new("fill", 4, 12);
 /// Reads and sends for the lanes of fast streams. One stream can have all of a drive's threads.
-pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 16, 1);
+pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 32, 1);
 /// Receives and writes for the lanes of fast streams.
-pub(crate) static RECEIVE_LANE: ThreadPool = ThreadPool::new("receive-lane", 16, 1);
+pub(crate) static RECEIVE_LANE: ThreadPool = ThreadPool::new("receive-lane", 32, 1);
