@@ -32,6 +32,9 @@ const OWN_PAUSE: Duration = Duration::from_millis(100);
 const SLOW_READ: Duration = Duration::from_millis(100);
 /// A copy that is reading a slow drive keeps later ones off it for this long, which covers this loop's longest sleep.
 const SLOW_CLAIM_TIME: Duration = Duration::from_millis(120);
+/// A drive that gives one copy this much is faster than SATA, and works on many requests at once. The lock of that copy's
+/// file then holds it back before the drive does, so it keeps no other copy off (`journal/scattered-disks.md`).
+const PARALLEL_DRIVE_BYTES_PER_SECOND: u64 = 600_000_000;
 /// While a guest's thread is busy on the line, this loop looks at the stream only this often.
 const ATTENDED_PAUSE: Duration = Duration::from_millis(5);
 /// It takes the line back once a reply is this late, in case that thread is stuck. Both values are judgements.
@@ -256,6 +259,7 @@ impl<'a> ControlLoop<'a> {
         }
         if let Some(progressed_at) = outbound.last_progress_at_full_depth()
             && !self.leaves_room(outbound, now)
+            && outbound.bytes_per_second() < PARALLEL_DRIVE_BYTES_PER_SECOND
         {
             let is_source_slow = self.stream.reads.has_waiting()
                 || 2 * lanes.jobs.reading_count() > lanes.count().into();
