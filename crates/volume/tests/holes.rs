@@ -28,3 +28,24 @@ fn exactly_the_written_blocks_are_found_whether_or_not_they_are_synced() {
         file.sync().unwrap();
     }
 }
+
+#[test]
+fn a_search_within_a_range_skips_allocated_blocks_unless_they_have_been_written() {
+    let folder = tempfile::tempdir().unwrap();
+    let directory = LocalDirectory(folder.path().into());
+    let file = directory.create("file".as_ref()).unwrap();
+    let at = |block: u64| block << 22;
+    file.set_length(at(16)).unwrap();
+    for block in [2, 4, 6] {
+        file.allocate(at(block)..at(block + 1)).unwrap();
+    }
+    for block in [4, 8] {
+        file.write_at(&[&[1; 4096]], at(block)).unwrap();
+    }
+    for _ in 0..2 {
+        let ranges = [(0, 2), (0, 4), (0, 16), (5, 8), (7, 9), (9, 16)];
+        let found = ranges.map(|(start, end)| file.seek_data_in(&(at(start)..at(end))).unwrap());
+        assert_eq!(found, [None, None, Some(at(4)), None, Some(at(8)), None]);
+        file.sync().unwrap();
+    }
+}

@@ -26,6 +26,9 @@ fn a_first_pass_that_resumes_does_not_walk_the_rest_of_the_image() {
         };
         owner.write_blocking(&write).unwrap();
     }
+    let density = owner.image().estimate_density(0..owner.size_bytes());
+    let pieces = density.unwrap().pieces;
+    assert!(pieces.abs_diff(EXTENTS.into()) < 3000, "{pieces} pieces");
     let (_, hello) = Inbound::open(&copy(Disk::default(), 2), 0).unwrap();
     let outbound = Outbound::open(&owner, CopyId(2), false, &hello, Instant::now()).unwrap();
     let peer_tracker = outbound.peer_tracker();

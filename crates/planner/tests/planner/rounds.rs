@@ -99,6 +99,19 @@ fn small_disks_are_admitted_ahead() {
 }
 
 #[test]
+fn the_most_scattered_disks_go_first_beside_two_that_fill_the_link() {
+    let mut all = disks("s", 0..10);
+    for (number, disk) in (0..).zip(&mut all).skip(4) {
+        disk.pieces = number * TERABYTE / (64 << 10);
+    }
+    let mut planned = plan(sites(["s", "a"]), all).disks;
+    planned.retain(|disk| disk.job.as_ref().unwrap().stage != MoveStage::Queued);
+    planned.sort_by_key(|disk| disk.job.as_ref().unwrap().rank);
+    let order = Vec::from_iter(planned.iter().map(|disk| disk.id.as_u128()));
+    assert_eq!(order, [9, 8, 7, 6, 0, 1]);
+}
+
+#[test]
 fn sources_are_given_different_destinations() {
     let all = [disks("s1", 0..5), disks("s2", 5..10), disks("s3", 10..15)].concat();
     let planned = plan(sites(["s1", "s2", "s3", "a", "b", "c", "d", "e", "f"]), all).disks;
