@@ -46,3 +46,10 @@ The copies wait for room when they plan a batch, and not when they read it. A wa
 
 A stall of about a second remains, which is several times the stall before the order. A flush of a tracked disk waits for two records of the log, each of which is a write and a flush in a queue of about eight requests.
 A handoff paused for up to 1.1 s, and one handoff in four needed a second attempt. A guest that never flushes can still fill its write buffer before the first write has shown that the drive is slow.
+
+## Two later steps
+
+With [one flush for a commit](one-flush.md), the stall was 1.6 and 2.2 s, and the trial allows 1.2 to 1.4 s. The longest was a handoff. Its final throttle ends at a lag of 64 KiB, which is sixteen writes that each wait 0.1 s there.
+The throttle now goes on until at most two staged writes are left, and the image gets as many writes at once as take 40 ms, in place of 80. Together they gave 1.1, 1.2 and 1.3 s, and they were not timed apart.
+
+Those three runs passed, but too narrowly to call the defect fixed. The first disk's handoff still competes with the next move, whose tracker takes 2.5 s of syncs to open. Making that move wait is the next step, and needs a bound for when no controller answers.

@@ -180,7 +180,8 @@ impl Image {
         self.is_drive_slow.store(is_slow, Ordering::Relaxed);
     }
 
-    pub(crate) fn is_drive_slow(&self) -> bool {
+    /// See [`Image::set_drive_slow`].
+    pub fn is_drive_slow(&self) -> bool {
         self.is_drive_slow.load(Ordering::Relaxed)
     }
 

@@ -13,7 +13,7 @@ const DEPTH_MIN: usize = 1;
 /// A sound drive leaves this behind with its first write.
 const DEPTH_AT_FIRST: usize = 16;
 /// A sound drive needs far less for the greatest depth, even while its host is overloaded.
-const QUEUE_TIME: Duration = Duration::from_millis(80);
+const QUEUE_TIME: Duration = Duration::from_millis(40);
 
 /// The default is always the greatest depth, which keeps a simulation independent of the clock.
 #[derive(Debug, Default)]
@@ -41,7 +41,7 @@ impl WriteDepth {
 
     /// Records that a write which was the last of `queued` has taken `time`.
     pub(super) fn note_written(&self, queued: usize, time: Duration) {
-        let depth = queued as u128 * QUEUE_TIME.as_micros() / time.as_micros().max(1);
+        let depth = (queued as u128 * QUEUE_TIME.as_micros()).div_ceil(time.as_micros().max(1));
         if self.adapts() {
             let depth = usize::try_from(depth).unwrap_or(DEPTH_MAX);
             self.adapted
@@ -60,13 +60,13 @@ mod tests {
             let depth = WriteDepth::default();
             depth.adapt();
             depth.note_written(1, Duration::from_secs(5));
-            for _ in 0..10 {
+            for _ in 0..20 {
                 let time = Duration::from_millis(millis_for(depth.get()) as u64);
                 depth.note_written(depth.get(), time);
             }
             depth.get()
         };
-        assert_eq!(settled(|queued| 10 * queued), 8);
+        assert_eq!(settled(|queued| 10 * queued), 4);
         assert_eq!(settled(|_| 30), DEPTH_MAX);
     }
 }

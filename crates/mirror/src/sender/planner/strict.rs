@@ -27,6 +27,8 @@ const SMALL_LAG_BYTES_MIN: u64 = 64 << 10;
 /// A larger lag is never small, however fast the link is. If it is made of scattered blocks, a fast
 /// drive needs about [`SMALL_LAG_TIME`] for this much.
 const SMALL_LAG_BYTES_MAX: u64 = 1 << 20;
+/// Nor is it while more than two scattered writes wait for a slow drive at the source, where each can take 0.1 s.
+const SLOW_DRIVE_BYTES_MAX: u64 = 10 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Strictness {
@@ -71,8 +73,17 @@ impl Outbound {
 
     /// Returns whether the writes that the peer lacks would arrive within a moment.
     pub(crate) fn is_lag_small(&self, allowance: &SendAllowance) -> bool {
+        if self.volume.image().is_drive_slow() && self.unapplied_bytes() > SLOW_DRIVE_BYTES_MAX {
+            return false;
+        }
         let small_bytes = self.bytes_in(SMALL_LAG_TIME, allowance);
         self.lag_bytes() <= small_bytes.clamp(SMALL_LAG_BYTES_MIN, SMALL_LAG_BYTES_MAX)
+    }
+
+    /// Returns the cost of the guest's writes that have yet to reach the source's own image.
+    fn unapplied_bytes(&self) -> u64 {
+        let applied = self.peer_tracker.backlog().applied_cost_bytes();
+        (self.volume.backpressure().written()).saturating_sub(applied)
     }
 
     /// Works towards [`Outbound::is_ready`] if the move `is_held`. Writes that wait already go on doing so through the
