@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_device::Buffer;
 use tokio::time::sleep;
 
 use crate::chores;
@@ -10,6 +11,8 @@ use crate::host::Host;
 
 /// How long after new orders the agent looks whether its moves are over. The value is a judgement.
 const TRIM_DELAY: Duration = Duration::from_secs(5);
+/// A page is freed once it has been unused for between one and two of these. The value is a judgement.
+const PAGES_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Gives free pages back to the kernel whenever the host's work has changed, and it has no move. A trim locks each
 /// heap in turn, so it must not come during a handoff.
@@ -24,6 +27,14 @@ pub(crate) async fn keep_trimmed(host: Arc<Host>) {
             trimmed_at = copies;
             chores::run(trim).await;
         }
+    }
+}
+
+/// Frees the buffers that a burst of guests' writes has left behind.
+pub(crate) async fn keep_freeing_pages() {
+    loop {
+        sleep(PAGES_INTERVAL).await;
+        chores::run(Buffer::free_unused_pages).await;
     }
 }
 

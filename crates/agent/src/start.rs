@@ -222,6 +222,7 @@ pub async fn run(
     }
     services.spawn(forget_flushes_once_opened(opening.clone()));
     services.spawn(memory::keep_trimmed(Arc::clone(&host)));
+    services.spawn(memory::keep_freeing_pages());
     services.spawn(watch_caches);
     services.spawn(keep_runs(Arc::clone(&host)));
     services.spawn(keep_sockets(Arc::clone(&host)));

@@ -5,13 +5,14 @@
 //! pages that is 256 segments, each of which must be pinned, and often more than fit in one
 //! request.
 
-use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut, MmapRaw};
 use parking_lot::Mutex;
+
+use crate::pages::{self, PAGE_BYTES, Page};
 
 /// The alignment of every buffer, which is enough for direct I/O on nearly all devices.
 const ALIGNMENT: usize = 512;
@@ -23,49 +24,6 @@ const POOLED_BYTES_MIN: usize = 64 << 10;
 const SPARE_BYTES_MAX: usize = 64 << 20;
 
 static SPARE: Mutex<Vec<Piece>> = Mutex::new(Vec::new());
-
-/// The size of a page, which is also that of most of a guest's small requests.
-const PAGE_BYTES: usize = 4096;
-/// A thread keeps up to twice this many single pages for reuse, which is enough for a guest's usual
-/// depth. It exchanges them with other threads in bundles of this many.
-const BUNDLE_PAGES: usize = 32;
-/// The most bundles that are kept. That is 16 MiB, or two disks' worth of staged writes.
-const SPARE_BUNDLES_MAX: usize = 128;
-
-/// A tracked write's page is taken on the guest's thread and dropped on another. Through the
-/// allocator, that made up a quarter of the time of the guest's thread.
-static SPARE_BUNDLES: Mutex<Vec<Pages>> = Mutex::new(Vec::new());
-
-type Pages = Vec<Box<Page>>;
-
-thread_local! {
-    static SPARE_PAGES: RefCell<Pages> = const { RefCell::new(Vec::new()) };
-}
-
-/// One whole page, which the kernel pins, and a device takes, as one segment.
-#[derive(Debug)]
-#[repr(align(4096))]
-struct Page([u8; PAGE_BYTES]);
-
-impl Page {
-    fn take_spare(pages: &mut Pages) -> Option<Box<Self>> {
-        if pages.is_empty() {
-            *pages = SPARE_BUNDLES.lock().pop()?;
-        }
-        pages.pop()
-    }
-
-    fn keep(self: Box<Self>, pages: &mut Pages) {
-        pages.push(self);
-        if pages.len() >= 2 * BUNDLE_PAGES {
-            let bundle = pages.split_off(BUNDLE_PAGES);
-            let mut bundles = SPARE_BUNDLES.lock();
-            if bundles.len() < SPARE_BUNDLES_MAX {
-                bundles.push(bundle);
-            }
-        }
-    }
-}
 
 /// A buffer of fixed length, which goes back to a pool when it is dropped.
 ///
@@ -80,7 +38,7 @@ pub struct Buffer {
 enum Allocation {
     /// The buffer starts at this index, which is the first aligned one.
     Small(Vec<u8>, usize),
-    Page(Box<Page>),
+    Page(Page),
     Pooled(Piece),
 }
 
@@ -129,10 +87,8 @@ impl Buffer {
     /// of two, and at most 64 KiB.
     pub fn aligned(length: usize, alignment: usize) -> Self {
         if length == PAGE_BYTES && alignment <= PAGE_BYTES {
-            let spare = SPARE_PAGES.try_with(|pages| Page::take_spare(&mut pages.borrow_mut()));
-            let page = (spare.ok().flatten()).unwrap_or_else(|| Box::new(Page([0; PAGE_BYTES])));
             return Self {
-                memory: Allocation::Page(page),
+                memory: Allocation::Page(pages::take()),
                 length,
             };
         } else if length < POOLED_BYTES_MIN {
@@ -164,10 +120,14 @@ impl Buffer {
         Bytes::from_owner(self)
     }
 
-    /// Frees the buffers that are not in use, so that an idle agent stays small.
+    /// Frees the large buffers that are not in use, so that an idle agent stays small.
     pub fn free_spare() {
         drop(std::mem::take(&mut *SPARE.lock()));
-        drop(std::mem::take(&mut *SPARE_BUNDLES.lock()));
+    }
+
+    /// Frees the buffers of one page that nobody has used since the last call. Call this every few seconds.
+    pub fn free_unused_pages() {
+        pages::release_unused();
     }
 }
 
@@ -175,9 +135,7 @@ impl Drop for Buffer {
     fn drop(&mut self) {
         let memory = std::mem::replace(&mut self.memory, Allocation::Small(Vec::new(), 0));
         if let Allocation::Page(page) = memory {
-            let keep = |pages: &RefCell<Pages>| page.keep(&mut pages.borrow_mut());
-            // A thread that is ending has no list any more, and frees the page.
-            SPARE_PAGES.try_with(keep).ok();
+            pages::give_back(page);
         } else if let Allocation::Pooled(piece) = memory {
             let mut spare = SPARE.lock();
             spare.push(piece);
@@ -194,7 +152,7 @@ impl Deref for Buffer {
     fn deref(&self) -> &[u8] {
         match &self.memory {
             Allocation::Small(bytes, start) => &bytes[*start..][..self.length],
-            Allocation::Page(page) => &page.0,
+            Allocation::Page(page) => &page[..],
             // SAFETY: the piece keeps its bytes mapped, and only this buffer reaches them.
             Allocation::Pooled(piece) => &(unsafe { &*piece.bytes() })[..self.length],
         }
@@ -205,7 +163,7 @@ impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         match &mut self.memory {
             Allocation::Small(bytes, start) => &mut bytes[*start..][..self.length],
-            Allocation::Page(page) => &mut page.0,
+            Allocation::Page(page) => &mut page[..],
             // SAFETY: as in `deref`, and the buffer is borrowed exclusively.
             Allocation::Pooled(piece) => &mut (unsafe { &mut *piece.bytes() })[..self.length],
         }

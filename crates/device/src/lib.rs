@@ -5,6 +5,7 @@
 //! retried.
 
 mod buffer;
+mod pages;
 mod polling;
 mod sector_hashes;
 mod zeroing;
