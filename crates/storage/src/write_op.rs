@@ -151,6 +151,11 @@ impl WriteOp {
 /// Returns writes that do not overlap, and that have the same effect as making `writes` in order.
 /// They are sorted by their offsets.
 pub fn net_effect(writes: &[WriteOp]) -> Vec<WriteOp> {
+    Vec::from_iter(net_effect_with_sources(writes).into_iter().map(|it| it.0))
+}
+
+/// Like [`net_effect`], and each comes with the index of the one of `writes` that it is a part of.
+pub fn net_effect_with_sources(writes: &[WriteOp]) -> Vec<(WriteOp, usize)> {
     let mut order: Vec<_> = writes.iter().map(WriteOp::bytes).zip(0..).collect();
     order.sort_unstable_by_key(|(bytes, _)| bytes.start);
     let mut net = Vec::with_capacity(writes.len());
@@ -167,11 +172,11 @@ pub fn net_effect(writes: &[WriteOp]) -> Vec<WriteOp> {
         let group;
         (group, rest) = rest.split_at_mut(count);
         if let [(_, only)] = *group {
-            net.push(writes[only].clone());
+            net.push((writes[only].clone(), only));
         } else {
             group.sort_unstable_by_key(|(_, index)| *index);
             net.extend(visible_parts(
-                group.iter().map(|(_, index)| &writes[*index]),
+                group.iter().map(|(_, index)| (&writes[*index], *index)),
             ));
         }
     }
@@ -179,23 +184,26 @@ pub fn net_effect(writes: &[WriteOp]) -> Vec<WriteOp> {
 }
 
 /// Returns the parts of `writes` that no later one covers, sorted by their offsets.
-fn visible_parts<'a>(writes: impl DoubleEndedIterator<Item = &'a WriteOp>) -> Vec<WriteOp> {
+fn visible_parts<'a>(
+    writes: impl DoubleEndedIterator<Item = (&'a WriteOp, usize)>,
+) -> Vec<(WriteOp, usize)> {
     let mut net = Vec::new();
     let mut covered = RangeSet::new();
-    for write in writes.rev() {
+    for (write, index) in writes.rev() {
         let mut visible = RangeSet::from_iter([write.bytes()]);
         covered
             .overlapping(write.bytes())
             .for_each(|hidden| visible.remove(hidden));
         covered.insert(write.bytes());
-        net.extend(visible.iter().map(|part| match write {
+        let parts = visible.iter().map(|part| match write {
             WriteOp::Data { offset, data } => WriteOp::Data {
                 offset: part.start,
                 data: data.slice(within(&part, *offset)),
             },
             WriteOp::Zero { .. } => WriteOp::zero(part),
-        }));
+        });
+        net.extend(parts.map(|part| (part, index)));
     }
-    net.sort_unstable_by_key(|write| write.bytes().start);
+    net.sort_unstable_by_key(|(write, _)| write.bytes().start);
     net
 }

@@ -5,6 +5,7 @@ mod blocking;
 mod density;
 mod failed_reads;
 mod heat_map;
+mod known_sums;
 mod lost_blocks;
 mod moving_block;
 mod space;

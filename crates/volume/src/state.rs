@@ -229,6 +229,7 @@ pub(crate) struct StateFile {
     failure: OnceLock<String>,
     /// Whether the file has [`FILE_FORMAT`], or gets it with the next update.
     has_newest_format: AtomicBool,
+    is_newest_format_stored: AtomicBool,
     witness: Arc<Witness>,
     pub(crate) caches: Caches,
 }
@@ -333,6 +334,7 @@ impl StateFile {
             directory: Arc::clone(directory),
             identity: identity.clone(),
             has_newest_format: (slot.format() == FILE_FORMAT).into(),
+            is_newest_format_stored: (slot.format() == FILE_FORMAT).into(),
             slot: Mutex::new(Some(slot)),
             durable: Mutex::new(stamped),
             failure: OnceLock::new(),
@@ -435,6 +437,11 @@ impl StateFile {
         self.has_newest_format.load(SeqCst)
     }
 
+    /// Whether the previous release is sure to refuse the copy. This never waits for I/O.
+    pub(crate) fn is_newest_format_stored(&self) -> bool {
+        self.is_newest_format_stored.load(SeqCst)
+    }
+
     fn store(&self, slot: &mut Slot<StampedState>, state: State) -> io::Result<()> {
         if self.has_newest_format() {
             slot.raise_format(FILE_FORMAT);
@@ -450,6 +457,7 @@ impl StateFile {
         })?;
         self.witness.set(Word::StateSynced, slot.revision());
         *self.durable.lock() = stamped;
+        (self.is_newest_format_stored).store(slot.format() == FILE_FORMAT, SeqCst);
         Ok(())
     }
 

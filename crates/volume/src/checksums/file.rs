@@ -221,8 +221,15 @@ impl Checksums {
         })
     }
 
-    /// A write whose blocks must first be opened fails with `WouldBlock`, unless its thread may block.
-    fn queue_write(self: Arc<Self>, offset: u64, parts: Vec<Bytes>, durably: bool) -> Completion {
+    /// A write whose blocks must first be opened fails with `WouldBlock`, unless its thread may block. A write
+    /// of whole blocks may come with their `hashes`.
+    pub(crate) fn queue_write(
+        self: Arc<Self>,
+        offset: u64,
+        parts: Vec<Bytes>,
+        hashes: Option<Vec<u32>>,
+        durably: bool,
+    ) -> Completion {
         let bytes = offset..offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
         let blocks = BlockRange::covering(bytes.clone());
         let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
@@ -239,7 +246,7 @@ impl Checksums {
             }
             // The intent is dropped first, so nobody reads what a failed write has left before it is unproven.
             let intent = self.open_for_write(blocks).await?;
-            let concerns_damage = self.write(intent, bytes, parts, durably).await?;
+            let concerns_damage = self.write(intent, bytes, parts, hashes, durably).await?;
             drop(range);
             if concerns_damage {
                 unblock(move || self.settle_damage()).await?;
@@ -266,6 +273,7 @@ impl Checksums {
         mut intent: Intent,
         bytes: ByteRange,
         parts: Vec<Bytes>,
+        hashes: Option<Vec<u32>>,
         durably: bool,
     ) -> io::Result<bool> {
         let blocks = BlockRange::covering(bytes.clone());
@@ -287,7 +295,15 @@ impl Checksums {
             old(bytes.end..whole.end.max(bytes.end)),
         );
         let new = parts.iter().map(|part| &part[..]);
-        let mut sums = sums_of(std::iter::once(before).chain(new).chain([after]));
+        let new = std::iter::once(before).chain(new).chain([after]);
+        let mut sums = match hashes {
+            Some(hashes) => {
+                let sums = Vec::from_iter(hashes.into_iter().map(table::sum_of_hash));
+                debug_assert_eq!(sums, sums_of(new), "the hashes are those of the data");
+                sums
+            }
+            None => sums_of(new),
+        };
 
         intent.begin(blocks, &sums);
         let offset = bytes.start;
@@ -444,7 +460,9 @@ impl File for Checksums {
                 offset,
                 parts,
                 durably,
-            } if parts.iter().any(|it| !it.is_empty()) => self.queue_write(offset, parts, durably),
+            } if parts.iter().any(|it| !it.is_empty()) => {
+                self.queue_write(offset, parts, None, durably)
+            }
             Operation::Drain => {
                 let range = self.ranges.enqueue(0..u64::MAX, Access::Read);
                 Box::pin(async move {

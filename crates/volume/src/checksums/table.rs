@@ -37,13 +37,18 @@ fn hash(block: &[u8]) -> u32 {
     (sector_hashes(block.try_into().expect("the block is whole")) >> 32) as u32
 }
 
+/// Returns the checksum of a block that has this [`hash`].
+pub(super) fn sum_of_hash(its_hash: u32) -> u32 {
+    static OF_ZEROES: LazyLock<u32> = LazyLock::new(|| hash(&[0; BLOCK]));
+    its_hash ^ *OF_ZEROES
+}
+
 /// Returns the checksum of each block in the concatenation of `parts`.
 ///
 /// A short last block is filled with zeroes, so that growth leaves its checksum alone. Zeroes have the checksum 0.
 /// What a write does to a checksum depends only on the sectors that it changes.
 pub fn sums_of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<u32> {
-    static OF_ZEROES: LazyLock<u32> = LazyLock::new(|| hash(&[0; BLOCK]));
-    let sum = |block: &[u8]| hash(block) ^ *OF_ZEROES;
+    let sum = |block: &[u8]| sum_of_hash(hash(block));
     let (mut sums, mut begun) = (Vec::new(), Vec::new());
     for mut part in parts {
         if !begun.is_empty() {

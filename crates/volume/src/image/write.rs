@@ -20,12 +20,14 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
+use super::known_sums::KnownSums;
 use super::{Image, WriteDepth};
 use crate::checksums::{Intent, Listing};
 use crate::drive_queue::CopyQueue;
+use crate::log::DataSum;
 use crate::storage::{Access, Operation, Word, file_clock, is_out_of_space, unblock};
 use crate::units::{BlockRange, ByteRange};
-use crate::write_op::{WriteOp, net_effect};
+use crate::write_op::{WriteOp, net_effect_with_sources};
 
 /// The most data that is in flight for one batch that takes no turns, which is what a read may queue behind.
 const WRITE_DEPTH_BYTES: u64 = 4 << 20;
@@ -54,6 +56,7 @@ pub(crate) struct WriteBatch<'a> {
     opens_regions: bool,
     /// The durable records of a log that have these writes, and can stand for their opening.
     records: Option<Listing>,
+    sums: &'a [DataSum],
     turns: Option<&'a CopyQueue>,
     depth: Option<&'a WriteDepth>,
     on_written: Option<&'a mut (dyn FnMut(u64) + Send)>,
@@ -66,6 +69,7 @@ impl<'a> WriteBatch<'a> {
             writes,
             opens_regions: false,
             records: None,
+            sums: &[],
             turns: None,
             depth: None,
             on_written: None,
@@ -92,6 +96,11 @@ impl<'a> WriteBatch<'a> {
     /// Says that the writes are among the durable `records` of a log, so that they need no sync of their own.
     pub(crate) fn listed_in(self, records: Option<Listing>) -> Self {
         Self { records, ..self }
+    }
+
+    /// Gives the batch the `sums` that its records have of all its writes, so that those need not be hashed again.
+    pub(crate) fn with_sums(self, sums: &'a [DataSum]) -> Self {
+        Self { sums, ..self }
     }
 
     /// Keeps to `depth`, and tells `on_written` the size of each part of the data that has landed.
@@ -138,9 +147,18 @@ impl Image {
 
         let turns = batch.turns;
         let request_bytes = turns.map_or(JOINED_BYTES_MAX, |it| it.request_bytes(Access::Write));
-        let writes = net_effect(batch.writes).into_iter();
-        let (data, trims): (Vec<_>, _) =
-            (writes.flat_map(|it| it.split(request_bytes))).partition(|it| it.data().is_some());
+        let known = KnownSums::of(batch.writes, batch.sums);
+        let (mut data, mut sums, mut trims) = (Vec::new(), Vec::new(), Vec::new());
+        for (write, source) in net_effect_with_sources(batch.writes) {
+            if write.data().is_none() {
+                trims.push(write);
+                continue;
+            }
+            for part in write.split(request_bytes) {
+                sums.push(known.of_part(source, part.bytes()));
+                data.push(part);
+            }
+        }
         self.write_in_order(trims, room).await?;
         if data.len() > 1 && self.file.needs_notice() {
             let runs = data.iter().map(WriteOp::bytes).collect();
@@ -148,7 +166,7 @@ impl Image {
             unblock(move || file.expect_writes(&runs)).await;
         }
         let without_space = self
-            .write_at_depth(&data, request_bytes, batch, room)
+            .write_at_depth(&data, &sums, request_bytes, batch, room)
             .await?;
         self.write_in_order(without_space, room).await
     }
@@ -209,10 +227,11 @@ impl Image {
         unblock(make).await
     }
 
-    /// Writes `data`, many writes at once. Returns those that must be made again from the reserve.
+    /// Writes `data`, many writes at once, each of which may have its `sums`. Returns those that must be made again from the reserve.
     async fn write_at_depth(
         &self,
         data: &[WriteOp],
+        mut sums: &[Option<&[DataSum]>],
         request_bytes: u64,
         mut batch: WriteBatch<'_>,
         room: Room,
@@ -235,13 +254,16 @@ impl Image {
                     && (turns.is_some() || bytes_in_flight < WRITE_DEPTH_BYTES)
             }) {
                 let (queued, began) = (in_flight.len() + 1, Instant::now());
+                let known;
+                (known, sums) = sums.split_at(run.len());
                 in_flight.push(async move {
                     let _turn = match turns {
                         Some(turns) => Some(turns.turn(Access::Write, bytes).await),
                         None => None,
                     };
                     let parts = run.iter().filter_map(WriteOp::data).cloned().collect();
-                    let written = self.queue_write(run[0].bytes().start, parts).await;
+                    let hashes = KnownSums::for_table(known);
+                    let written = self.queue_hashed(run[0].bytes().start, parts, hashes).await;
                     depth.note_written(queued, began.elapsed());
                     (run, bytes, written)
                 });
@@ -268,18 +290,30 @@ impl Image {
         offset: u64,
         parts: Vec<Bytes>,
     ) -> impl Future<Output = io::Result<()>> {
+        self.queue_hashed(offset, parts, None)
+    }
+
+    /// Like [`Image::queue_write`]. The parts are whole blocks if they come with their `hashes`.
+    fn queue_hashed(
+        &self,
+        offset: u64,
+        parts: Vec<Bytes>,
+        hashes: Option<Vec<u32>>,
+    ) -> impl Future<Output = io::Result<()>> {
         let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
         assert!(
             offset + length <= self.size_bytes(),
             "a write lies within the disk"
         );
-        let write = Operation::Write {
-            offset,
-            parts,
-            durably: false,
-        };
         let began = file_clock();
-        let queued = self.check().map(|()| Arc::clone(&self.file).submit(write));
+        let queued = self.check().map(|()| match &self.checksums {
+            Some(sums) => Arc::clone(sums).queue_write(offset, parts, hashes, false),
+            None => Arc::clone(&self.file).submit(Operation::Write {
+                offset,
+                parts,
+                durably: false,
+            }),
+        });
         self.note_change(offset..offset + length);
         async move {
             let result = queued?.await;

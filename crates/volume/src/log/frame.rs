@@ -12,6 +12,7 @@ use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as crc;
+use tidewater_device::Buffer;
 use tidewater_ownership::Sequence;
 
 use super::record::{Record, RecordHeader};
@@ -65,13 +66,14 @@ pub(super) fn frame_bytes(record: &Record) -> u64 {
 }
 
 /// Returns the parts of the frame of `record`, and the checksum of its head.
-pub(crate) fn encode(record: &Record, link: Link) -> io::Result<(Vec<Bytes>, u32)> {
-    encode_sealed(record, link, &[])
+pub(crate) fn encode(record: &Record, parity: Parity, link: Link) -> io::Result<(Vec<Bytes>, u32)> {
+    encode_sealed(record, parity, link, &[])
 }
 
 /// Like [`encode`], but the padding of each head ends with `seal`, if that fits.
 pub(super) fn encode_sealed(
     record: &Record,
+    parity: Parity,
     link: Link,
     seal: &[u8],
 ) -> io::Result<(Vec<Bytes>, u32)> {
@@ -95,25 +97,50 @@ pub(super) fn encode_sealed(
     if let Some(data) = record.data().filter(|data| !data.is_empty()) {
         parts.extend_from_slice(data);
         let padding = data_bytes(record).wrapping_neg() % BLOCK;
-        let mut end = zeroes(padding + BLOCK);
-        add_to_parity(&mut end[padding..], data.iter().map(|part| &part[..]));
-        parts.push(end.freeze());
+        parts.extend((padding > 0).then(|| zeroes(padding).freeze()));
+        parts.push(parity.block.freeze());
     }
     parts.push(parts[0].clone());
     Ok((parts, checksum))
 }
 
-/// XORs each block of the concatenation of `parts` into `parity`.
-fn add_to_parity<'a>(parity: &mut [u8], parts: impl IntoIterator<Item = &'a [u8]>) {
-    let mut at = 0;
-    for mut part in parts {
-        while !part.is_empty() {
-            let piece;
-            (piece, part) = part.split_at(part.len().min(BLOCK - at));
-            (parity[at..].iter_mut().zip(piece)).for_each(|(sum, byte)| *sum ^= byte);
-            at = (at + piece.len()) % BLOCK;
+/// The XOR of the blocks of a record's data.
+#[derive(Debug)]
+pub(crate) struct Parity {
+    block: Buffer,
+    /// How far the last block has been filled.
+    at: usize,
+}
+
+impl Default for Parity {
+    fn default() -> Self {
+        Self {
+            block: zeroes(BLOCK),
+            at: 0,
         }
     }
+}
+
+impl Parity {
+    pub(super) fn of(record: &Record) -> Self {
+        let mut parity = Self::default();
+        (record.data().into_iter().flatten()).for_each(|part| parity.add(part));
+        parity
+    }
+
+    /// Takes in the next `part` of the data.
+    pub(crate) fn add(&mut self, mut part: &[u8]) {
+        while !part.is_empty() {
+            let piece;
+            (piece, part) = part.split_at(part.len().min(BLOCK - self.at));
+            xor(&mut self.block[self.at..], piece);
+            self.at = (self.at + piece.len()) % BLOCK;
+        }
+    }
+}
+
+pub(super) fn xor(parity: &mut [u8], bytes: &[u8]) {
+    (parity.iter_mut().zip(bytes)).for_each(|(sum, byte)| *sum ^= byte);
 }
 
 impl Head {
@@ -157,7 +184,7 @@ impl Head {
             let damage = self.header.first_damage_in(&body[..data.len()])?;
             [damage.start, damage.end - 1].into_iter().find_map(|at| {
                 let mut repaired = body.to_vec();
-                add_to_parity(&mut repaired[at - at % BLOCK..][..BLOCK], [body]);
+                (body.chunks(BLOCK)).for_each(|block| xor(&mut repaired[at - at % BLOCK..], block));
                 with(Bytes::from(repaired).slice(..data.len()))
             })
         })

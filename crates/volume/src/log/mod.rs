@@ -16,6 +16,7 @@
 //!
 //! The [`stamped`] sectors tell a torn record from a damaged one, and a [`receipt`] shows one that the drive has dropped.
 
+mod data_sum;
 pub(crate) mod frame;
 mod reader;
 mod receipt;
@@ -31,10 +32,10 @@ use bytes::Bytes;
 use tidewater_bitmap::RangeSet;
 use tidewater_ownership::Sequence;
 
-use self::frame::Link;
+pub(crate) use self::data_sum::{DataSum, Hashing, blocks_of, checksums};
+use self::frame::{Link, Parity};
 pub use self::reader::{Found, read};
 pub(crate) use self::reader::{blocks_after, read_whole};
-pub(crate) use self::record::{DataSum, checksums};
 pub use self::record::{Record, RecordHeader};
 use self::stamped::Extent;
 use crate::storage::{
@@ -257,7 +258,7 @@ impl Log {
         self.link.offset = frame.start;
         let parts;
         (parts, self.link.previous) =
-            frame::encode_sealed(record, self.link, &receipt::seal(salt))?;
+            frame::encode_sealed(record, Parity::of(record), self.link, &receipt::seal(salt))?;
         Ok(parts)
     }
 

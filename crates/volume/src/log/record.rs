@@ -1,11 +1,10 @@
 //! The record, which is a numbered group of writes with a checksum for each block of their data.
 
 use bytes::Bytes;
-use crc_fast::crc32_iscsi as crc;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::Sequence;
 
-use crate::data_hash::data_hash;
+use super::data_sum::{DataSum, Hashing, blocks_of, checksums};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, Runs, in_memory};
 use crate::write_op::WriteOp;
 
@@ -24,27 +23,6 @@ pub struct RecordHeader {
     pub(crate) hashes: Vec<u32>,
 }
 
-/// The checksum of the data that a write puts into one block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct DataSum {
-    /// It shows damage, but [not every other version](data_hash) of the data.
-    pub crc: u32,
-    hash: Option<u32>,
-}
-
-impl DataSum {
-    fn of(data: &[u8]) -> Self {
-        Self {
-            crc: crc(data),
-            hash: Some(data_hash(data)),
-        }
-    }
-
-    pub(crate) fn matches(self, data: &[u8]) -> bool {
-        self.crc == crc(data) && self.hash.is_none_or(|hash| hash == data_hash(data))
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct WriteHeader {
     offset: u64,
@@ -59,19 +37,6 @@ pub struct Record {
     pub header: RecordHeader,
     /// The data of each write that is no trim, unless the record only says which blocks change.
     data: Option<Vec<Bytes>>,
-}
-
-/// Cuts the data of a write at `offset` wherever one of the disk's blocks ends.
-fn blocks_of(offset: u64, data: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let to_next_block = in_memory(offset.wrapping_neg() % BLOCK_BYTES);
-    let (first, rest) = data.split_at(to_next_block.min(data.len()));
-    let first = Some(first).filter(|first| !first.is_empty());
-    first.into_iter().chain(rest.chunks(in_memory(BLOCK_BYTES)))
-}
-
-/// Returns a checksum of the data that `write` puts into each block.
-pub(crate) fn checksums(write: &WriteOp) -> Vec<DataSum> {
-    Vec::from_iter(blocks_of(write.bytes().start, write.payload()).map(DataSum::of))
 }
 
 impl RecordHeader {
@@ -95,12 +60,10 @@ impl RecordHeader {
         postcard::serialize_with_flavor(&self.stored(), size).expect("counting cannot fail")
     }
 
-    fn checksums(&self) -> impl Iterator<Item = DataSum> {
+    /// Returns the [`checksums`] of all the writes, in order.
+    pub(crate) fn checksums(&self) -> impl Iterator<Item = DataSum> {
         let mut hashes = self.hashes.iter().copied();
-        self.checksums.iter().map(move |&crc| DataSum {
-            crc,
-            hash: hashes.next(),
-        })
+        (self.checksums.iter()).map(move |first| DataSum::stored(*first, hashes.next()))
     }
 
     /// Returns the bytes that each write changes.
@@ -163,7 +126,7 @@ impl Record {
         Self::with_checksums(
             sequence,
             writes,
-            &Vec::from_iter(writes.iter().flat_map(checksums)),
+            &Vec::from_iter(writes.iter().flat_map(|it| checksums(it, Hashing::Apart))),
         )
     }
 
@@ -182,8 +145,8 @@ impl Record {
             sequence,
             note: Vec::new(),
             writes: writes.iter().map(header_of).collect(),
-            checksums: checksums.iter().map(|it| it.crc).collect(),
-            hashes: checksums.iter().map_while(|it| it.hash).collect(),
+            checksums: checksums.iter().map(|it| it.first).collect(),
+            hashes: checksums.iter().map_while(|it| it.second).collect(),
         };
         let data = Some(writes.iter().filter_map(WriteOp::data).cloned().collect());
         Self { header, data }
@@ -194,6 +157,10 @@ impl Record {
         let fits = header.data_bytes()? == payload.len() as u64;
         (fits && header.first_damage_in(&payload).is_none()).then_some(())?;
         let with_data = header.writes.iter().filter(|write| !write.is_trim);
+        let blocks =
+            |it: &WriteHeader| BlockRange::covering(it.offset..it.offset + it.length).len();
+        (with_data.clone().map(blocks).sum::<u64>() == header.checksums.len() as u64)
+            .then_some(())?;
         let data = with_data.map(|write| payload.split_to(in_memory(write.length)));
         let data = Some(data.collect());
         Some(Self { header, data })
@@ -226,6 +193,8 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
+    use crc_fast::crc32_iscsi as crc;
+
     use super::*;
 
     /// Returns a block that ends with its own CRC, and the record of its write.

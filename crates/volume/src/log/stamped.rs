@@ -19,6 +19,7 @@ use crc_fast::crc32_iscsi as crc;
 use tidewater_device::Buffer;
 use tidewater_ownership::Sequence;
 
+use super::frame::xor;
 use super::reader::Found;
 use super::receipt;
 use super::record::{Record, RecordHeader};
@@ -104,7 +105,7 @@ impl Stamp {
             }
         }
         let mut parity = [0; BLOCK_ROOM];
-        (frame.chunks_exact(BLOCK_ROOM)).for_each(|block| add(&mut parity, block));
+        (frame.chunks_exact(BLOCK_ROOM)).for_each(|block| xor(&mut parity, block));
         for number in lacking.into_iter().flatten() {
             let at = number * SECTOR_ROOM;
             frame[at..][..SECTOR_ROOM].copy_from_slice(&parity[at % BLOCK_ROOM..][..SECTOR_ROOM]);
@@ -132,10 +133,6 @@ impl Stamp {
 fn check_of(sector: &[u8], offset: usize) -> [u8; 4] {
     let number = u32::try_from(offset / SECTOR).expect("a log is short");
     (crc(&sector[..SECTOR - 4]) ^ number).to_le_bytes()
-}
-
-fn add(parity: &mut [u8], bytes: &[u8]) {
-    (parity.iter_mut().zip(bytes)).for_each(|(sum, byte)| *sum ^= byte);
 }
 
 /// Returns what the `bytes` of a ring hold before they get their first frame.
@@ -184,7 +181,7 @@ pub(super) fn encode(
     }
     let blocks = frame.len() / BLOCK;
     let (body, parity) = frame.split_at_mut((blocks - 1) * BLOCK);
-    (body.chunks_exact(BLOCK)).for_each(|block| add(parity, block));
+    (body.chunks_exact(BLOCK)).for_each(|block| xor(parity, block));
     let stamp = Stamp {
         salt,
         sequence: record.header.sequence,

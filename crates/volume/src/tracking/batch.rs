@@ -54,7 +54,8 @@ pub(crate) enum Patience {
 pub(super) struct Batch {
     pub sequence: Sequence,
     pub writes: Vec<WriteOp>,
-    checksums: Vec<DataSum>,
+    /// Those of all the writes, in order.
+    pub checksums: Vec<DataSum>,
     /// Has the [`filter_bits`] of every write. Most reads then hold the pipeline's lock for no search of `writes`.
     filter: [u64; FILTER_WORDS],
     /// Since when there has been a reason to apply the batch. That is its first write, or the need

@@ -9,7 +9,7 @@
 //!
 //! ```text
 //! first page: for each slot, newest entry: u32 | the complement of that: u32
-//! entry:      crc: u32 | previous: u32 | key: u64 | batch: u64 | offset: u64 | length: u64 | data bytes: u32 | data crc: u32 | zeroes | data
+//! entry:      crc: u32 | previous: u32 | key: u64 | batch: u64 | offset: u64 | length: u64 | data bytes: u32 | data sum: u32 | zeroes | data
 //! ```
 
 use std::io;
@@ -22,7 +22,7 @@ use tidewater_device::Buffer;
 use tidewater_ownership::Sequence;
 
 use super::batch::{HELD_BYTES, PIECE_BYTES_MAX};
-use crate::log::{DataSum, checksums};
+use crate::log::{DataSum, Hashing, checksums};
 use crate::state::IDENTITY_FILE;
 use crate::storage::{Directory, Mapping, Piece, checked_word};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
@@ -91,7 +91,7 @@ fn word_offset(sequence: Sequence) -> u64 {
 
 fn combined(checksums: &[DataSum]) -> u32 {
     (checksums.iter()).fold(0, |all: u32, one| {
-        all.wrapping_mul(31).wrapping_add(one.crc)
+        all.wrapping_mul(31).wrapping_add(one.first)
     })
 }
 
@@ -251,7 +251,9 @@ pub(super) fn recover(
         let mut data = Buffer::new(in_memory(data_bytes));
         mapping.read(&mut data, entry + HEADER_BYTES as u64)?;
         let write = WriteOp::from_record(offset..offset.saturating_add(length), data.freeze());
-        match write.filter(|write| combined(&checksums(write)) == fields.get_u32_le()) {
+        let sum = fields.get_u32_le();
+        let fits = |write: &WriteOp, hashing| combined(&checksums(write, hashing)) == sum;
+        match write.filter(|it| fits(it, Hashing::Once) || fits(it, Hashing::Apart)) {
             Some(write) => remains.writes.push(write),
             None => return Ok(Remains::LOST),
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::Sequence;
 
 use crate::error::Corruption;
-use crate::replica::log::{Progress, Records};
+use crate::replica::log::{Progress, Records, Summed};
 use crate::state::RecoveryPoint;
 use crate::storage::{File, Reader, sync_and_evict};
 use crate::units::{ByteRange, Runs};
@@ -94,7 +94,7 @@ impl JournalFile {
 }
 
 impl Records for JournalFile {
-    fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Vec<WriteOp>> {
+    fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Summed> {
         let mut reader = self.reader_at(records.start);
         let mut writes = Vec::new();
         while reader.offset() < records.end.min(records.start + bytes_max) {
@@ -104,6 +104,7 @@ impl Records for JournalFile {
         }
         self.file.evict(records.start..reader.offset());
         records.start = reader.offset();
-        Ok(writes)
+        let sums = Vec::new();
+        Ok(Summed { writes, sums })
     }
 }

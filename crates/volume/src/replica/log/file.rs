@@ -18,16 +18,16 @@ use tidewater_device::{Buffer, give_way};
 use tidewater_ownership::Sequence;
 
 use super::buffer::{Frames, LogBuffer};
-use super::segment::Records;
+use super::draft::Draft;
+use super::segment::{Records, Summed};
 use crate::error::Corruption;
-use crate::log::Record;
 use crate::log::frame::{Head, Link, encode};
+use crate::log::{DataSum, Record};
 use crate::storage::{
     File, Operation, block_on, is_media_error, is_out_of_space, poll_ring, read_each_block,
     sync_and_evict, zeroes,
 };
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, within};
-use crate::write_op::WriteOp;
 
 /// A record holds at most this much data, in at most this many writes. Its frame then adds about 1%.
 pub(super) const RECORD_BYTES_MAX: u64 = 1 << 20;
@@ -41,7 +41,7 @@ pub(super) struct LogFile {
     pub file: Arc<dyn File>,
     salt: u64,
     /// The unfolded records that are also in memory, oldest first. A standby that keeps up reads no other.
-    recent: Mutex<VecDeque<(ByteRange, Record)>>,
+    recent: Mutex<VecDeque<(ByteRange, Record, Vec<DataSum>)>>,
     /// Whether the drive has refused a write to this file.
     pub is_refused: AtomicBool,
     writes: Waiter,
@@ -121,12 +121,17 @@ impl LogFile {
         &self,
         end: &mut End,
         buffer: &mut LogBuffer,
-        records: Vec<Record>,
+        records: Vec<Draft>,
         kept_end: u64,
         is_awaited: bool,
     ) -> io::Result<()> {
         let mut frames = Vec::new();
-        for mut record in records {
+        for Draft {
+            mut record,
+            sums,
+            parity,
+        } in records
+        {
             let offset = end.offset;
             record.header.sequence = Sequence(offset);
             let link = Link {
@@ -135,14 +140,14 @@ impl LogFile {
                 settled: Sequence(end.synced_bytes),
                 previous: end.follows,
             };
-            let (parts, _) = encode(&record, link)?;
+            let (parts, _) = encode(&record, parity, link)?;
             end.offset += parts.iter().map(|part| part.len() as u64).sum::<u64>();
             let frame = offset..end.offset;
             if !(is_awaited && frames.is_empty() && buffer.hold(&frame, &parts)) {
                 frames.push((frame.clone(), parts));
             }
             if end.offset <= kept_end {
-                self.recent.lock().push_back((frame, record));
+                self.recent.lock().push_back((frame, record, sums));
             }
         }
         if frames.is_empty() {
@@ -228,7 +233,7 @@ impl LogFile {
 
     /// Durably cuts the file off at `offset`, so that what followed cannot pass for the sequel of what is written next.
     pub(super) fn truncate(&self, offset: u64) -> io::Result<()> {
-        self.recent.lock().retain(|(frame, _)| frame.end <= offset);
+        self.recent.lock().retain(|(frame, ..)| frame.end <= offset);
         self.file.set_length(offset)?;
         self.file.sync()
     }
@@ -264,27 +269,28 @@ impl Records for LogFile {
         Some(self.salt)
     }
 
-    fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Vec<WriteOp>> {
+    fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Summed> {
         let mut reader = Reader::new(self, records.end, bytes_max);
-        let mut writes = Vec::new();
+        let mut read = Summed::default();
         let stop = records.end.min(records.start + bytes_max);
         while records.start < stop {
             let offset = records.start;
             let kept = self
                 .recent
                 .lock()
-                .pop_front_if(|(frame, _)| frame.start == offset);
+                .pop_front_if(|(frame, ..)| frame.start == offset);
             let found = match kept {
-                Some((frame, record)) => Some((frame.end, record)),
+                Some((frame, record, sums)) => Some((frame.end, sums, record)),
                 None => reader
                     .record_at(offset)?
-                    .map(|(head, record)| (head.end, record)),
+                    .map(|(head, record)| (head.end, record.header.checksums().collect(), record)),
             };
-            let record;
-            (records.start, record) = found.ok_or(Corruption::DamagedLog { offset })?;
-            writes.extend(record.writes().ok_or(Corruption::ImpossibleJournalWrite)?);
+            let (sums, record);
+            (records.start, sums, record) = found.ok_or(Corruption::DamagedLog { offset })?;
+            (read.writes).extend(record.writes().ok_or(Corruption::ImpossibleJournalWrite)?);
+            read.sums.extend(sums);
         }
-        Ok(writes)
+        Ok(read)
     }
 }
 

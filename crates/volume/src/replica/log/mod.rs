@@ -9,6 +9,7 @@
 //! *retired*, and its file may be overwritten.
 
 mod buffer;
+mod draft;
 mod file;
 mod listed;
 mod segment;
@@ -18,18 +19,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewater_ownership::{Cut, PINS_MAX, Position, Sequence};
+use tidewater_ownership::{Cut, PINS_MAX, Position};
 
 use self::buffer::{LogBuffer, Remains};
+use self::draft::{Draft, drafts_of};
 use self::file::{End, LogFile, RECORD_BYTES_MAX, RECORD_WRITES_MAX};
 pub(crate) use self::listed::blocks_from;
 use self::segment::Marks;
-pub(super) use self::segment::{Progress, Records, Segment};
+pub(super) use self::segment::{Progress, Records, Segment, Summed};
 use super::pins::Pin;
 use super::tail::{Seal, Tail, TailStarts};
 use crate::crash;
 use crate::error::{Corruption, VolumeError};
-use crate::log::Record;
+use crate::log::Hashing;
 use crate::state::{JournalOffset, RecoveryPoint, Staging};
 use crate::storage::{Directory, File, Limits, Operation, block_on};
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count};
@@ -56,6 +58,8 @@ pub(super) struct StandbyLog {
     files: [Arc<dyn File>; 2],
     salt: u64,
     limits: Limits,
+    /// How the next records are hashed.
+    pub hashing: Hashing,
     size_bytes: u64,
     /// The previous segment, until it is retired. It ends with a durable recovery point.
     older: Option<Arc<Segment<LogFile>>>,
@@ -101,25 +105,6 @@ fn new_segment(
     })
 }
 
-/// Divides `writes` among as few records as possible, and at least one.
-fn records_of(writes: Vec<WriteOp>) -> Vec<Record> {
-    let (mut records, mut group, mut bytes) = (Vec::new(), Vec::new(), 0);
-    for write in writes
-        .into_iter()
-        .flat_map(|write| write.split(RECORD_BYTES_MAX))
-    {
-        let length = write.payload().len() as u64;
-        if bytes + length > RECORD_BYTES_MAX || group.len() == RECORD_WRITES_MAX {
-            records.push(Record::new(Sequence::ZERO, &std::mem::take(&mut group)));
-            bytes = 0;
-        }
-        bytes += length;
-        group.push(write);
-    }
-    records.push(Record::new(Sequence::ZERO, &group));
-    records
-}
-
 impl StandbyLog {
     pub(super) fn create(directory: &dyn Directory, size_bytes: u64) -> io::Result<Self> {
         let [even, odd] = LOG_FILES.map(|name| directory.create(Path::new(name)));
@@ -150,6 +135,7 @@ impl StandbyLog {
             files,
             salt,
             limits,
+            hashing: Hashing::Apart,
             size_bytes: size,
             older: None,
             end: End::default(),
@@ -441,7 +427,7 @@ impl StandbyLog {
             return Ok(());
         }
         self.write_heard()?;
-        let records = records_of(std::mem::take(&mut self.unwritten));
+        let records = drafts_of(std::mem::take(&mut self.unwritten), self.hashing);
         self.append(records, false)
     }
 
@@ -450,9 +436,9 @@ impl StandbyLog {
     }
 
     fn write_sealed(&mut self, writes: Vec<WriteOp>, seal: Seal) -> io::Result<()> {
-        let mut records = records_of(writes);
+        let mut records = drafts_of(writes, self.hashing);
         let last = records.last_mut().expect("there is at least one");
-        last.header.note = postcard::to_stdvec(&seal).map_err(VolumeError::Encoding)?;
+        last.record.header.note = postcard::to_stdvec(&seal).map_err(VolumeError::Encoding)?;
         // Only a standby that guests wait for has a tail.
         let is_awaited = seal.end() > seal.point.position;
         self.append(records, is_awaited)?;
@@ -463,7 +449,7 @@ impl StandbyLog {
         Ok(())
     }
 
-    fn append(&mut self, records: Vec<Record>, is_awaited: bool) -> io::Result<()> {
+    fn append(&mut self, records: Vec<Draft>, is_awaited: bool) -> io::Result<()> {
         // A catch-up may wait long for its end.
         let kept_end = match self.is_catching_up() {
             true => 0,

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::checksums::{Listing, ListingLog};
 use crate::error::Corruption;
+use crate::log::DataSum;
 use crate::replica::pins::Pin;
 use crate::state::{JournalOffset, RecoveryPoint};
 use crate::units::ByteRange;
@@ -26,12 +27,19 @@ pub(in crate::replica) struct Segment<F: ?Sized = dyn Records> {
 pub(in crate::replica) trait Records: Debug + Send + Sync {
     /// Reads about `bytes_max` from the start of `records`, which must consist of whole records,
     /// and returns their writes. The range is advanced past what was read.
-    fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Vec<WriteOp>>;
+    fn read(&self, records: &mut ByteRange, bytes_max: u64) -> io::Result<Summed>;
 
     /// Returns the salt of the file's frames, if it has the present format.
     fn salt(&self) -> Option<u64> {
         None
     }
+}
+
+/// Writes from a log, with the checksums that it has of them, if its format has any.
+#[derive(Debug, Default)]
+pub(in crate::replica) struct Summed {
+    pub writes: Vec<WriteOp>,
+    pub sums: Vec<DataSum>,
 }
 
 /// The cuts that the stream has marked, and that are not pinned yet. All segments of a log share
@@ -90,9 +98,19 @@ impl<F: Records + ?Sized> Segment<F> {
         bytes_max: u64,
         size_bytes: u64,
     ) -> io::Result<Vec<WriteOp>> {
-        let writes = self.file.read(records, bytes_max)?;
-        match writes.iter().all(|write| write.bytes().end <= size_bytes) {
-            true => Ok(writes),
+        Ok(self.read_summed(records, bytes_max, size_bytes)?.writes)
+    }
+
+    /// Like [`Segment::read`], with their checksums.
+    pub(in crate::replica) fn read_summed(
+        &self,
+        records: &mut ByteRange,
+        bytes_max: u64,
+        size_bytes: u64,
+    ) -> io::Result<Summed> {
+        let read = self.file.read(records, bytes_max)?;
+        match read.writes.iter().all(|it| it.bytes().end <= size_bytes) {
+            true => Ok(read),
             false => Err(Corruption::ImpossibleJournalWrite.into()),
         }
     }

@@ -8,7 +8,7 @@ use parking_lot::MutexGuard;
 use super::{Folder, Inner, Replica, StagingArea};
 use crate::crash;
 use crate::history::{FrozenView, Opener, Terms};
-use crate::replica::log::{Segment, StandbyLog};
+use crate::replica::log::{Segment, StandbyLog, Summed};
 use crate::units::{BlockRange, ByteRange, overlap};
 
 impl Replica {
@@ -180,9 +180,10 @@ impl Replica {
         let stop = pins.places().fold(segment.place(end), Ord::min);
         let mut records = start..stop.bytes;
         let bytes_max = self.directory.limits().fold_bytes;
-        let writes = segment.read(&mut records, bytes_max, self.image.size_bytes())?;
+        let Summed { writes, sums } =
+            segment.read_summed(&mut records, bytes_max, self.image.size_bytes())?;
         if !writes.is_empty() {
-            folder.apply_all(&writes, segment.listing(start))?;
+            folder.apply_all(&writes, &sums, segment.listing(start))?;
             crash::point("point-while-folding");
         }
         segment.note_folded(records.start);

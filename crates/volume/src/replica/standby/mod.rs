@@ -40,6 +40,7 @@ use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::history::Opener;
 use crate::image::{Image, Room, WriteBatch};
+use crate::log::{DataSum, Hashing};
 use crate::patience::Patience;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 pub(super) use crate::storage::expect_room;
@@ -133,12 +134,21 @@ struct Folder {
 }
 
 impl Folder {
-    /// Applies staged `writes` to the image, once the change records list them. They are among `records`, if those are named.
-    fn apply_all(&mut self, writes: &[WriteOp], records: Option<Listing>) -> io::Result<()> {
+    /// Applies staged `writes` to the image, once the change records list them. They are among `records`, if those are named,
+    /// and `sums` are their checksums there, if any.
+    fn apply_all(
+        &mut self,
+        writes: &[WriteOp],
+        mut sums: &[DataSum],
+        records: Option<Listing>,
+    ) -> io::Result<()> {
         self.pins.expect_known()?;
         self.changes.prepare_for(writes)?;
         self.for_each_part(writes, |part| {
-            (self.image).write_blocking(WriteBatch::new(part).listed_in(records), Room::Free)
+            let count = part.iter().map(DataSum::count_for).sum();
+            let own = sums.split_off(..count).unwrap_or_default();
+            let batch = WriteBatch::new(part).with_sums(own).listed_in(records);
+            self.image.write_blocking(batch, Room::Free)
         })
     }
 }
@@ -612,6 +622,7 @@ impl Replica {
         let StagingArea::Log(log) = &mut inner.area else {
             unreachable!("a spill has no log")
         };
+        log.hashing = Hashing::for_copy(&self.state);
         Ok(log)
     }
 

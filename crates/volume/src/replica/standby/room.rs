@@ -198,7 +198,7 @@ impl Replica {
             if writes.is_empty() {
                 return Ok(());
             }
-            folder.apply_all(&writes, None)?;
+            folder.apply_all(&writes, &[], None)?;
             crash::point("spill-while-folding");
             applied_bytes += (writes.iter().map(|it| it.payload().len() as u64)).sum::<u64>();
             // Each release costs three syncs, so it waits until about half of the room is used.

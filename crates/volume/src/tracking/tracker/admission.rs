@@ -10,7 +10,7 @@ use tokio::sync::futures::Notified;
 
 use super::Tracker;
 use crate::error::VolumeError;
-use crate::log::checksums;
+use crate::log::{Hashing, checksums};
 use crate::storage::{Reservation, on_blocking_thread};
 use crate::tracking::batch::{Patience, Staged, is_memory_short};
 use crate::units::{BLOCK_BYTES, ByteRange};
@@ -67,7 +67,7 @@ impl Tracker {
         let may_bypass = pipeline.applied() == pipeline.newest();
         drop(pipeline);
 
-        let checksums = checksums(write);
+        let checksums = checksums(write, Hashing::for_copy(&self.state));
         let is_buffered = self.buffer.fill(&claim, write);
         let is_staged = is_buffered || (may_bypass && patience == Patience::Any);
         let has_sealed = self.update(|pipeline| {

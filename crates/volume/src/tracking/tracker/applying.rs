@@ -105,8 +105,10 @@ impl Tracker {
             }
         };
         let writes: Vec<_> = writes.cloned().collect();
+        let sums = Vec::from_iter(batches.iter().flat_map(|it| &it.checksums).copied());
         let records_after = |from| self.listing_log().map(|log| Listing { log, from });
         let batch = WriteBatch::new(&writes)
+            .with_sums(&sums)
             .listed_in(records_after(batches[0].sequence.0 - 1))
             .paced(&self.write_depth, &mut on_landed);
         let mut written = self.image.write(batch, Room::Reserve).await;
