@@ -95,6 +95,11 @@ pub(super) fn takes_space(file: &fs::File, bytes: &ByteRange) -> bool {
     ask_for(file, bytes, 1).is_ok_and(|mut found| found.next().is_some())
 }
 
+/// Like [`takes_space`], on a file system that is known to have a map.
+pub(super) fn has_extent(file: &fs::File, bytes: &ByteRange) -> io::Result<bool> {
+    Ok(ask_for(file, bytes, 1)?.next().is_some())
+}
+
 /// Like [`takes_space`], but fails if the file system does not tell. A tmpfs has no map, and tells by its pages.
 pub(super) fn is_allocated(file: &fs::File, bytes: &ByteRange) -> io::Result<bool> {
     /// `cachestat`, which has this number on every architecture since Linux 6.5.

@@ -47,6 +47,7 @@ pub const HOLE_MAP_FILE: &str = "holes";
 const SECTOR_BYTES: usize = 512;
 const BITS_BYTES: usize = SECTOR_BYTES - 4;
 const SECTOR_BLOCKS: u64 = 8 * BITS_BYTES as u64;
+const PAGE_SECTORS: u64 = 8;
 /// The holes around a write are marked with it, so that the next writes need no sync. That covers a group of this
 /// many sectors, which describe 8 GiB, or as much as [`MARKING_TIME_MAX`] allows. The constants are judgements.
 const GROUP_SECTORS: u64 = 512;
@@ -269,16 +270,57 @@ impl HoleMap {
         Ok(is_whole)
     }
 
+    /// Marks the holes of the other sectors in the group of `sector`, beginning with its page.
     fn mark_group(&self, contents: &mut Contents, sector: u64) -> io::Result<()> {
         let (began, first) = (Instant::now(), sector - sector % GROUP_SECTORS);
+        let is_in_time = || began.elapsed() < MARKING_TIME_MAX;
         let sectors = (self.image.metadata()?.len()).div_ceil(SECTOR_BLOCKS * BLOCK_BYTES);
-        let others = (sector + 1..sectors.min(first + GROUP_SECTORS)).chain(first..sector);
-        for other in others.take_while(|_| began.elapsed() < MARKING_TIME_MAX) {
-            if self.read_bits(other)?.is_none() {
-                self.write_bits(contents, other, &self.holes_of(other)?)?;
+        let (own, end) = (
+            sector - sector % PAGE_SECTORS,
+            sectors.min(first + GROUP_SECTORS),
+        );
+        let pages = (own..end)
+            .chain(first..own)
+            .step_by(in_memory(PAGE_SECTORS));
+        for start in pages.take_while(|_| is_in_time()) {
+            let page = start..end.min(start + PAGE_SECTORS);
+            if self.mark_if_empty(contents, page.clone())? {
+                continue;
+            }
+            for other in page.take_while(|_| is_in_time()) {
+                if self.read_bits(other)?.is_none() {
+                    self.write_bits(contents, other, &self.holes_of(other)?)?;
+                }
             }
         }
         Ok(())
+    }
+
+    /// Marks all blocks of the `sectors` of one page with one write, and returns `true`, if the image has none of them.
+    fn mark_if_empty(&self, contents: &mut Contents, sectors: Range<u64>) -> io::Result<bool> {
+        let bytes = [sectors.start, sectors.end].map(|it| it * SECTOR_BLOCKS * BLOCK_BYTES);
+        // As in `holes_of`, a write that comes after the look must be noted.
+        let newly_marked = {
+            let mut marked = self.marked.lock();
+            let mut new = RangeSet::from_iter([sectors.clone()]);
+            (marked.overlapping(sectors.clone())).for_each(|old| new.remove(old));
+            marked.insert(sectors.clone());
+            new
+        };
+        if newly_marked.is_empty() {
+            return Ok(false);
+        } else if extent_map::has_extent(&self.image, &(bytes[0]..bytes[1]))? {
+            let mut marked = self.marked.lock();
+            newly_marked.iter().for_each(|run| marked.remove(run));
+            return Ok(false);
+        }
+        let (bits, mut stored) = ([u8::MAX; BITS_BYTES], Vec::new());
+        for sector in sectors.clone() {
+            stored.extend_from_slice(&bits);
+            stored.extend(self.seal(sector, &bits));
+        }
+        contents.edits += 1;
+        (self.file.write_all_at(&stored, bits_offset(sectors.start))).map(|()| true)
     }
 
     /// Returns which of the blocks that `sector` describes have no data at all.
@@ -426,7 +468,19 @@ fn is_set(bits: &Bits, block: u64) -> bool {
 }
 
 /// Gives `blocks`, which one sector describes, this `value`.
-fn set(bits: &mut Bits, mut blocks: Range<u64>, value: bool) {
+fn set(bits: &mut Bits, blocks: Range<u64>, value: bool) {
+    let whole = blocks.start.next_multiple_of(8)..blocks.end / 8 * 8;
+    if whole.is_empty() {
+        return set_in_bytes(bits, blocks, value);
+    }
+    let first = in_memory(whole.start % SECTOR_BLOCKS / 8);
+    bits[first..][..in_memory((whole.end - whole.start) / 8)].fill(u8::MAX * u8::from(value));
+    set_in_bytes(bits, blocks.start..whole.start, value);
+    set_in_bytes(bits, whole.end..blocks.end, value);
+}
+
+/// Like [`set`], one byte after another.
+fn set_in_bytes(bits: &mut Bits, mut blocks: Range<u64>, value: bool) {
     while !blocks.is_empty() {
         let count = (8 - blocks.start % 8).min(blocks.end - blocks.start);
         let mask = u8::MAX >> (8 - count) << (blocks.start % 8);
