@@ -23,6 +23,8 @@ const PAUSE: Duration = Duration::from_secs(3);
 const BULK_BYTES: u64 = 64 << 20;
 /// The log is settled this often. An older image is then noticed as soon as it would be without a log.
 const SETTLE_INTERVAL: Duration = Duration::from_secs(1);
+/// What the commit of one block takes in a log.
+const FRAME_BYTES: u64 = 12 << 10;
 
 /// What a volume knows of its guest's commits.
 #[derive(Debug, Default)]
@@ -36,10 +38,31 @@ pub(super) struct Commits {
     is_watched: AtomicBool,
     /// Whether tracking goes on although no peer needs it.
     keeps_log: AtomicBool,
+    /// What the log would take in [`SETTLE_INTERVAL`], at the pace of the commits that have started it.
+    logged_bytes: AtomicU64,
     bulk: Arc<Notify>,
 }
 
 impl Commits {
+    /// Returns how long a new log should be. A shorter one would be settled and lengthened several times, with
+    /// the guest waiting, in its first second.
+    pub(super) fn wanted_log_bytes(&self) -> u64 {
+        // A log is settled once it is half full.
+        2 * self.logged_bytes.load(Relaxed) * u64::from(self.keeps_log.load(Relaxed))
+    }
+
+    /// Call after every [`COMMITS_MIN`] commits without a log. Returns whether they came fast enough for one.
+    fn take_pace(&self, now: Instant) -> bool {
+        let took = self.counted_at.lock().replace(now).map(|at| now - at);
+        let Some(took) = took.filter(|it| *it < PAUSE) else {
+            return false;
+        };
+        let times = SETTLE_INTERVAL.as_micros() / took.as_micros().max(1);
+        let bytes = u64::try_from(times).unwrap_or(0) * COMMITS_MIN * FRAME_BYTES;
+        self.logged_bytes.store(bytes, Relaxed);
+        true
+    }
+
     /// Call after each write, with all that the guest has written.
     pub(super) fn note_write(&self, written_bytes: u64) {
         if self.keeps_log.load(Relaxed)
@@ -77,8 +100,7 @@ impl Volume {
             && self.starts_tasks.load(Relaxed)
             && !self.is_tracked()
             && !self.image.has_sync_counter()
-            && (commits.counted_at.lock().replace(Instant::now()))
-                .is_some_and(|at| at.elapsed() < PAUSE);
+            && commits.take_pace(Instant::now());
         if is_due && !commits.is_watched.swap(true, Relaxed) {
             let task = log_while_committing(Arc::downgrade(self), Arc::clone(&commits.bulk));
             if let Err(error) = Worker::spawn(self.drive, async { task.await.unwrap_or(()) }) {
@@ -135,4 +157,23 @@ async fn log_while_committing(volume: Weak<Volume>, bulk: Arc<Notify>) -> Option
         stopped
     });
     stopped.await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_log_has_room_for_two_seconds_of_the_commits_that_have_started_it() {
+        let wanted_after = |millis| {
+            let (commits, now) = (Commits::default(), Instant::now());
+            assert!(!commits.take_pace(now));
+            let is_due = commits.take_pace(now + Duration::from_millis(millis));
+            commits.keeps_log.store(is_due, Relaxed);
+            is_due.then(|| commits.wanted_log_bytes())
+        };
+        assert_eq!(wanted_after(100), Some(640 * FRAME_BYTES));
+        assert_eq!(wanted_after(2000), Some(0));
+        assert_eq!(wanted_after(3000), None);
+    }
 }

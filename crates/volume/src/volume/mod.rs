@@ -594,6 +594,7 @@ impl Volume {
                     &self.state,
                     &self.image,
                     &self.backpressure,
+                    self.commits.wanted_log_bytes(),
                 )?;
                 let no_writes = self.write_barrier.write();
                 *self.tracker.write() = Some(Arc::clone(&tracker));

@@ -350,13 +350,18 @@ pub(super) fn form_for(state: &StateFile) -> Form {
 
 /// Returns the size of a new tracker's log. On a slow drive a small one would fill before it had grown, and each new
 /// start would then hold up a flush for seconds (`journal/slow-source.md`).
-pub(super) fn first_log_bytes(directory: &dyn Directory, image: &Image) -> io::Result<u64> {
-    let (least, most) = (
-        directory.limits().log_bytes_min,
-        log_bytes_max(directory, image),
-    );
-    let is_large = image.is_drive_slow() && can_afford(directory, most)?;
-    Ok(if is_large { most.max(least) } else { least })
+pub(super) fn first_log_bytes(
+    directory: &dyn Directory,
+    image: &Image,
+    wanted_bytes: u64,
+) -> io::Result<u64> {
+    let least = directory.limits().log_bytes_min;
+    let bytes = match image.is_drive_slow() {
+        true => log_bytes_max(directory, image),
+        false => log_bytes_max(directory, image).min(wanted_bytes),
+    };
+    let is_large = bytes > least && can_afford(directory, bytes)?;
+    Ok(if is_large { bytes } else { least })
 }
 
 fn log_bytes_max(directory: &dyn Directory, image: &Image) -> u64 {

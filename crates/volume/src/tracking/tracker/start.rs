@@ -29,12 +29,13 @@ use crate::tracking::write_buffer::WriteBuffer;
 const SEQUENCE_JUMP: u64 = 1 << 32;
 
 impl Tracker {
-    /// Starts tracking, with no peers yet.
+    /// Starts tracking, with no peers yet. The log gets `wanted_log_bytes` if it may.
     pub(crate) fn create(
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
         image: &Arc<Image>,
         backpressure: &Arc<Backpressure>,
+        wanted_log_bytes: u64,
     ) -> io::Result<Arc<Self>> {
         let fresh = Recovered {
             sequence: state.get().sequence,
@@ -42,7 +43,14 @@ impl Tracker {
             interrupted: Default::default(),
             index: None,
         };
-        Self::start(directory, state, image, backpressure, fresh)
+        Self::start(
+            directory,
+            state,
+            image,
+            backpressure,
+            wanted_log_bytes,
+            fresh,
+        )
     }
 
     /// Recovers the tracker of a copy that had one when it stopped. Returns `None` if it had none,
@@ -60,7 +68,7 @@ impl Tracker {
         match recover(&**directory, image, state, salt, files) {
             Ok(recovered) => {
                 state.update(|state| state.sequence = recovered.sequence)?;
-                match Self::start(directory, state, image, backpressure, recovered) {
+                match Self::start(directory, state, image, backpressure, 0, recovered) {
                     // The image is durable and has every write, so the copy can serve untracked.
                     Err(error) if is_out_of_space(&error) => {
                         tracing::error!(%error, "no room to track changes; peers will be compared by hash");
@@ -99,6 +107,7 @@ impl Tracker {
         state: &Arc<StateFile>,
         image: &Arc<Image>,
         backpressure: &Arc<Backpressure>,
+        wanted_log_bytes: u64,
         Recovered {
             sequence,
             peer_trackers,
@@ -124,7 +133,7 @@ impl Tracker {
         let staging_salt = directory.salt()?;
         let buffer = WriteBuffer::create(&**directory, staging_salt);
         old_logs::remove(&**directory)?;
-        let bytes = first_log_bytes(&**directory, image)?;
+        let bytes = first_log_bytes(&**directory, image, wanted_log_bytes)?;
         let (salt, log) = directory.reserve().spend(bytes, || {
             let start = Start {
                 form: form_for(state),
