@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use tidewater_mirror::{LATE_AFTER, Mirror, Presence};
 use tidewater_ownership::{CopyLocation, Mode};
 use tidewater_volume::unblock;
@@ -61,6 +62,49 @@ async fn sleep_while_running(time: Duration) -> Duration {
     longest
 }
 
+async fn timed(work: impl Future) -> Duration {
+    let began = Instant::now();
+    work.await;
+    began.elapsed()
+}
+
+/// Ends once a replica has had enough time to give signs of life, and returns which part of it is then to blame.
+///
+/// Hosts that are virtual machines may share storage, and then stall together. So the replica's time counts from when the
+/// owner's drive has answered, which `time_own_drive` waits for.
+async fn until_overdue<Trial: Future<Output = Option<Duration>>>(
+    round_trip: Duration,
+    has_host_answered: &AtomicBool,
+    time_own_drive: impl Fn() -> Trial,
+) -> &'static str {
+    sleep_while_running(BEFORE_OWN_DRIVE + ROUND_TRIPS * round_trip).await;
+    let Some(mut own_drive) = time_own_drive().await else {
+        return pending().await;
+    };
+    // The replica's trial may be behind two other writes, each as slow as the owner's. But one slow write on a busy host
+    // says little, so the owner's drive is tried until it is prompt.
+    let for_drive = async {
+        while own_drive >= LATE_AFTER {
+            own_drive = match time_own_drive().await {
+                Some(time) => time,
+                None => pending().await,
+            };
+        }
+        sleep_while_running(AFTER_OWN_DRIVE + FOR_DRIVE).await;
+    };
+    let for_host = async {
+        sleep_while_running(AFTER_OWN_DRIVE).await;
+        if has_host_answered.load(Relaxed) {
+            pending().await
+        }
+    };
+    tokio::select! {
+        biased;
+        () = for_host => "host",
+        () = for_drive => "drive",
+    }
+}
+
 impl ReplicaWatchdog<'_> {
     pub(super) async fn keep(&self) -> Infallible {
         tokio::select! {
@@ -98,7 +142,7 @@ impl ReplicaWatchdog<'_> {
     async fn until_silent(&self, round_trip: Duration, asks_drive: bool) -> &'static str {
         while !self.mirror.status().borrow().is_lost {
             let has_answered = AtomicBool::new(false);
-            let host_answers = async {
+            let knocks = || async {
                 // Other errors may be this host's own, and prove nothing.
                 let answer = knock(&self.copy.context, &self.to.host).await;
                 if answer.is_err_and(|it| matches!(it.kind(), ConnectionRefused | HostUnreachable))
@@ -107,32 +151,21 @@ impl ReplicaWatchdog<'_> {
                 }
                 has_answered.store(true, Relaxed);
             };
-            let drive_answers = async {
-                if asks_drive {
-                    self.try_replicas_drive().await;
+            // A standby's drive that only crawls keeps a guest as long as one that hangs.
+            let answers = async {
+                loop {
+                    let drive = OptionFuture::from(asks_drive.then(|| self.try_replicas_drive()));
+                    let (host, drive) = tokio::join!(timed(knocks()), timed(drive));
+                    if drive < host + LATE_AFTER || !self.may_limp() {
+                        break;
+                    }
                 }
             };
-            // Hosts that are virtual machines may share storage, and then stall together.
-            let has_had_time = async {
-                sleep_while_running(BEFORE_OWN_DRIVE + ROUND_TRIPS * round_trip).await;
-                let Some(own_drive) = self.time_own_drive().await else {
-                    return pending().await;
-                };
-                sleep_while_running(AFTER_OWN_DRIVE).await;
-                if !has_answered.load(Relaxed) {
-                    return "host";
-                }
-                // The replica's trial may be behind two other writes, each as slow as this one.
-                if own_drive >= LATE_AFTER {
-                    pending().await
-                }
-                sleep_while_running(FOR_DRIVE).await;
-                "drive"
-            };
+            let own_drive = || self.time_own_drive();
             tokio::select! {
                 biased;
-                _ = async { tokio::join!(host_answers, drive_answers) } => sleep(BEFORE_OWN_DRIVE).await,
-                what = has_had_time => return what,
+                () = answers => sleep(BEFORE_OWN_DRIVE).await,
+                what = until_overdue(round_trip, &has_answered, own_drive) => return what,
             }
         }
         pending().await
@@ -261,5 +294,32 @@ impl ReplicaWatchdog<'_> {
         let began = Instant::now();
         let answer = timeout(LOOK_INTERVAL, knock(&self.copy.context, &self.to.host)).await;
         answer.unwrap_or(Ok(())).ok().map(|()| began.elapsed())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns who is blamed and after how many milliseconds, if the owner's own writes take `millis`.
+    async fn verdict(has_host_answered: bool, millis: &[u64]) -> Option<(&'static str, u128)> {
+        let times = parking_lot::Mutex::new(millis.iter().cycle());
+        let own_drive = || async {
+            let time = Duration::from_millis(*times.lock().next()?);
+            sleep(time).await;
+            Some(time)
+        };
+        let (began, answered) = (tokio::time::Instant::now(), has_host_answered.into());
+        let overdue = until_overdue(Duration::ZERO, &answered, own_drive);
+        let what = timeout(Duration::from_secs(10), overdue).await.ok()?;
+        Some((what, began.elapsed().as_millis()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_slow_write_of_the_owners_does_not_excuse_a_hung_drive_but_a_slow_drive_does() {
+        assert_eq!(verdict(true, &[2]).await, Some(("drive", 552)));
+        assert_eq!(verdict(true, &[110, 2]).await, Some(("drive", 662)));
+        assert_eq!(verdict(true, &[110]).await, None);
+        assert_eq!(verdict(false, &[110]).await, Some(("host", 510)));
     }
 }
