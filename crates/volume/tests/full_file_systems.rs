@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 use tempfile::TempDir;
 use tidewater_ownership::{DurableEpochs, Epoch, Provisioning};
 use tidewater_volume::storage::{
@@ -44,6 +45,16 @@ impl Drive {
         let reserve = Arc::new(Reserve::open(Arc::new(directory)).unwrap());
         reserve.resize(RESERVE_BYTES).unwrap();
         Some(Self { root, reserve })
+    }
+
+    /// Like [`Drive::new`], in a mount namespace of this thread's own. Any program that makes a namespace keeps all the
+    /// file systems that it sees mounted, and [`Drive::replay`] would then get the same, stopped one back.
+    fn for_replay(mkfs: &str, mebibytes: u64) -> Option<Self> {
+        // SAFETY: only unsharing the table of descriptors is unsound.
+        if unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.is_ok() {
+            run(Path::new("/"), "mount --make-rprivate /").unwrap();
+        }
+        Self::new(mkfs, mebibytes)
     }
 
     fn path(&self) -> PathBuf {
@@ -349,7 +360,7 @@ fn without_fallocate_only_the_writes_that_fit_are_acknowledged() {
 
 #[test]
 fn a_failed_flush_puts_back_the_shared_blocks_that_were_not_synced() {
-    let Some(drive) = Drive::new("mkfs.xfs", 400) else {
+    let Some(drive) = Drive::for_replay("mkfs.xfs", 400) else {
         return;
     };
     drive.clone_image();
@@ -382,7 +393,7 @@ fn a_failed_flush_undoes_only_the_unsynced_writes_to_holes() {
         "fail close thick",
         "fail kill replica",
     ] {
-        let Some(drive) = Drive::new("mkfs.ext4", 64) else {
+        let Some(drive) = Drive::for_replay("mkfs.ext4", 64) else {
             return;
         };
         let open = |drive: &Drive| Volume::open(drive.directory()).map(|it| Arc::new(it.unwrap()));
