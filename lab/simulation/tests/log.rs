@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::Request;
-use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Requester};
+use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Requester, Sequence};
 use tidewater_simulation::{BadSector, Disk, Fault, SilentFault, interleaved, new_identity, seeds};
-use tidewater_volume::log::Form;
+use tidewater_volume::log::{Form, Record};
 use tidewater_volume::storage::Directory;
 use tidewater_volume::storage::Piece;
 use tidewater_volume::{BLOCK_BYTES, TrackerTask, Volume, WriteOp, block_on};
@@ -272,6 +272,28 @@ fn a_log_gets_its_stamps_with_the_first_commit_after_an_upgrade() {
     let commit_one = || commit(&volume, &data(0, 4096, 1)).unwrap();
     commit_one();
     assert_eq!(blocks_changed_by(&disk, commit_one).len(), 3);
+}
+
+/// The previous release would take any other record for a torn one.
+#[test]
+fn a_block_gets_the_tables_hash_only_once_the_previous_release_refuses_its_copy() {
+    let (disk, volume) = owner_with(Form::Framed, 64 << 10);
+    let has_old_checksums = |value| {
+        let write = data(0, 4096, value);
+        commit(&volume, &write).unwrap();
+        let file = disk.open(LOG.as_ref()).unwrap().unwrap();
+        let mut log = vec![0; file.length().unwrap().try_into().unwrap()];
+        file.read_at(&mut log, 0).unwrap();
+        let header = Record::new(Sequence::ZERO, &[write]).header;
+        let encoded = postcard::to_stdvec(&header).unwrap();
+        log.windows(encoded.len() - 1).any(|it| *it == encoded[1..])
+    };
+    assert!(has_old_checksums(1));
+    volume.allow_newest_format();
+    // This one is staged before the state has been stored.
+    assert!(has_old_checksums(2));
+    assert!(!has_old_checksums(3));
+    assert_eq!(contents(&reopen(&disk, Fault::PowerCut).unwrap())[0], 3);
 }
 
 #[test]
