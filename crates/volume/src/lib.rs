@@ -60,7 +60,8 @@ pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, Inspection, Replica, StandbyChanges, StandbyGroup, Tail, is_unreadable, pin_files,
+    CommonPoint, Inspection, Replica, StandbyChanges, StandbyGroup, Tail, WriteBehind,
+    is_unreadable, pin_files,
 };
 pub use salvage::{LentSalvage, Salvage};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint, STATE_FILE};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_mirror::VerifyMode;
 use tidewater_ownership::{DiskId, Position};
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
-use tidewater_volume::{BLOCK_BYTES, BlockRange};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, WriteBehind};
 
 use crate::disk::{BadSector, Disk, Fault, IMAGE, interleaved};
 use crate::drives::Drives;
@@ -420,6 +420,10 @@ impl World {
             Action::Fold => {
                 let replica = self.volume(Some(Peer::Standby)).replica();
                 (0..any(&[1, 1, 8])).for_each(|_| tolerate(replica.fold_some().map(drop)));
+                replica
+                    .write_behind()
+                    .into_iter()
+                    .for_each(WriteBehind::run);
             }
             Action::Verify => {
                 let unreadable = self.disk(Some(peer)).unreadable_blocks("spill".as_ref());

@@ -6,7 +6,7 @@ use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
 use tidewater_simulation::Peer::Standby;
 use tidewater_simulation::{Disk, Fault, World, new_identity, seeds};
 use tidewater_volume::storage::{Directory, Limits, Piece};
-use tidewater_volume::{BLOCK_BYTES, BlockRange, RecoveryPoint, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, RecoveryPoint, Volume, WriteBehind, WriteOp};
 
 const EARLY_BLOCK: BlockRange = BlockRange { start: 0, end: 1 };
 
@@ -256,6 +256,71 @@ fn a_flush_covers_buffered_writes_and_those_that_have_left_the_buffer() {
         let volume = Volume::open(Arc::new(disk)).unwrap().unwrap();
         assert_eq!(written_blocks(&volume), blocks);
     });
+}
+
+/// Acknowledges writes from block 2 on, and now and then writes the buffer behind, some time after that was due.
+/// Returns how many blocks have been acknowledged and flushed when a fault or the block `end` stops it.
+fn write_with_helper(disk: &Disk, volume: &Volume, end: u64) -> [u64; 2] {
+    let (mut acknowledged, mut flushed, mut due) = (2, 1, None);
+    while acknowledged < end && write_to_tail(volume, acknowledged).is_ok() && !disk.is_down() {
+        acknowledged += 1;
+        due = due.or_else(|| volume.replica().write_behind());
+        if fastrand::u8(..6) == 0 {
+            due.take().into_iter().for_each(WriteBehind::run);
+        }
+        if fastrand::u8(..60) == 0 {
+            if volume.replica().sync_sealed_writes(|| ()).is_err() || disk.is_down() {
+                break;
+            }
+            flushed = acknowledged;
+        }
+    }
+    [acknowledged, flushed]
+}
+
+#[test]
+fn a_fault_beside_the_writing_of_the_buffer_loses_no_more_than_it_may() {
+    seeds(0..200, || {
+        let (disk, volume) = standby_with_buffered_write();
+        let fault = [Fault::Kill, Fault::PowerCut][fastrand::usize(..2)];
+        disk.arm(fault, fastrand::u32(..1000));
+        let [acknowledged, flushed] = write_with_helper(&disk, &volume, 200);
+        disk.crash(fault);
+        drop(volume);
+        disk.restart();
+        let found = written_blocks(&Volume::open(Arc::new(disk)).unwrap().unwrap());
+        assert!(found >= flushed, "a flush covers what was written behind");
+        assert!(fault != Fault::Kill || found >= acknowledged);
+    });
+}
+
+#[test]
+fn a_flush_covers_the_frames_that_were_written_behind() {
+    seeds(0..30, || {
+        let (disk, volume) = standby_with_buffered_write();
+        (2..40).for_each(|block| write_to_tail(&volume, block).unwrap());
+        volume.replica().write_behind().unwrap().run();
+        assert!(volume.replica().write_behind().is_none());
+        write_to_tail(&volume, 40).unwrap();
+        volume.replica().sync_sealed_writes(|| ()).unwrap();
+        disk.crash(Fault::PowerCut);
+        disk.restart();
+        let found = written_blocks(&Volume::open(Arc::new(disk)).unwrap().unwrap());
+        assert_eq!(found, 41, "a flush covers what was written behind");
+    });
+}
+
+#[test]
+fn a_helper_that_comes_after_its_log_has_gone_writes_nothing() {
+    let (disk, volume) = standby_with_buffered_write();
+    (2..40).for_each(|block| write_to_tail(&volume, block).unwrap());
+    let late = volume.replica().write_behind().unwrap();
+    disk.arm(Fault::Error, 0);
+    volume.replica().sync_sealed_writes(|| ()).unwrap_err();
+
+    disk.arm(Fault::Kill, 0);
+    late.run();
+    assert!(!disk.is_down());
 }
 
 #[test]

@@ -142,6 +142,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         decompressor,
         background_work: Arc::default(),
         ordered_work: Arc::default(),
+        writing_behind: Arc::default(),
         cut_arrived: Notify::new(),
         hello_sent: Notify::new(),
         inspection: watch::Sender::new(None),
@@ -171,6 +172,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
     // Work on other threads holds these locks, so taking them waits until that work has ended.
     drop(receiver.ordered_work.lock().await);
     drop(receiver.background_work.lock().await);
+    drop(receiver.writing_behind.lock().await);
     receiver.lanes.writes_ended().await;
     if let Err(error) = &result {
         let failure_reply = receiver.reply(Reply::Failed(error.to_string()));
@@ -200,6 +202,8 @@ struct Receiver<'a, W> {
     background_work: Arc<Mutex<()>>,
     /// Held by work on another thread that the next frame waits for.
     ordered_work: Arc<Mutex<()>>,
+    /// Held by the thread that writes the frames which a standby's log has gathered in memory.
+    writing_behind: Arc<Mutex<()>>,
     /// Notified when a recovery point has followed a cut.
     cut_arrived: Notify,
     hello_sent: Notify,
@@ -361,8 +365,13 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         }
     }
 
-    /// Starts folding if that is due. Yielding lets `stop` and the other loops run, however fast the frames arrive.
+    /// Starts writing and folding if those are due. Yielding lets `stop` and the other loops run, however fast the frames arrive.
     async fn pause(&self, retire: &watch::Sender<()>) {
+        if let Some(work) = self.volume.replica().write_behind()
+            && let Ok(writing) = Arc::clone(&self.writing_behind).try_lock_owned()
+        {
+            tidewater_blocking::spawn_blocking(move || (work.run(), drop(writing)));
+        }
         if self.volume.replica().needs_folding() {
             retire.send_replace(());
         }

@@ -26,6 +26,7 @@ mod tail;
 
 pub use change_log::StandbyChanges;
 pub use group::{CommonPoint, StandbyGroup};
+pub use log::WriteBehind;
 pub(crate) use log::blocks_from;
 pub use pins::pin_files;
 pub(crate) use pins::remove_pins;

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tidewater_device::{Buffer, give_way};
 use tidewater_ownership::Sequence;
 
-use super::buffer::{Frames, LogBuffer};
+use super::buffer::{Frames, LogBuffer, Unwritten};
 use super::draft::Draft;
 use super::segment::{Records, Summed};
 use crate::error::Corruption;
@@ -156,6 +156,11 @@ impl LogFile {
         buffer.drain(|held| self.write(held.into_iter().chain(frames), false, is_awaited, || ()))
     }
 
+    /// Writes `frames`, for which nobody is waiting.
+    pub(super) fn write_behind(&self, frames: &Unwritten) -> io::Result<()> {
+        frames.write_with(|held| self.write(held, false, false, || ()))
+    }
+
     /// Writes all of `frames` at once.
     fn write(
         &self,
@@ -197,10 +202,16 @@ impl LogFile {
         is_awaited: bool,
         meanwhile: impl FnOnce(),
     ) -> io::Result<()> {
-        if buffer.start() == Some(end.synced_bytes) {
-            return buffer.drain(|held| self.write(held, true, is_awaited, meanwhile));
-        }
-        buffer.drain(|held| self.write(held, false, is_awaited, || ()))?;
+        let mut meanwhile = Some(meanwhile);
+        buffer.drain(|held| {
+            // A durable write does nothing for the frames that were written before it.
+            let is_all = (held.as_ref()).is_some_and(|(place, _)| place.start == end.synced_bytes);
+            let meanwhile = meanwhile.take_if(|_| is_all);
+            self.write(held, is_all, is_awaited, || meanwhile.map_or((), |it| it()))
+        })?;
+        let Some(meanwhile) = meanwhile else {
+            return Ok(());
+        };
         self.syncs
             .wait(
                 is_awaited,

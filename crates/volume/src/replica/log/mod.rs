@@ -8,6 +8,7 @@
 //! takes records while the other is folded and the image is synced. After that sync the older segment is
 //! *retired*, and its file may be overwritten.
 
+mod behind;
 mod buffer;
 mod draft;
 mod file;
@@ -21,6 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_ownership::{Cut, PINS_MAX, Position};
 
+pub use self::behind::WriteBehind;
 use self::buffer::{LogBuffer, Remains};
 use self::draft::{Draft, drafts_of};
 use self::file::{End, LogFile, RECORD_BYTES_MAX, RECORD_WRITES_MAX};
@@ -509,7 +511,9 @@ impl StandbyLog {
     /// Makes the sealed recovery points durable, if they are not yet.
     pub(super) fn sync_points(&mut self) -> io::Result<()> {
         self.write_heard()?;
-        self.sync_sealed_writes(|| ())
+        self.sync_sealed_writes(|| ())?;
+        self.buffer.shrink_if_unused();
+        Ok(())
     }
 
     /// Like [`StandbyLog::sync_points`], but the newest position may stay in memory.

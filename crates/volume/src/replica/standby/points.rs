@@ -10,7 +10,7 @@ use tidewater_ownership::{Position, Sequence, Validity};
 use super::{Points, Replica, StagingArea};
 use crate::error::VolumeError;
 use crate::history::FrozenView;
-use crate::replica::log::StandbyLog;
+use crate::replica::log::{StandbyLog, WriteBehind};
 use crate::replica::tail::{Seal, TAIL_FILE, Tail};
 use crate::state::{RecoveryPoint, Staging};
 use crate::storage::is_corrupt;
@@ -49,6 +49,14 @@ impl Replica {
             Ok(())
         })?;
         self.expect_no_damage()
+    }
+
+    /// Returns work for another thread, if acknowledged writes have gathered in memory.
+    pub fn write_behind(&self) -> Option<WriteBehind> {
+        match &self.inner.try_lock()?.area {
+            StagingArea::Log(log) => log.write_behind(),
+            _ => None,
+        }
     }
 
     fn seal(
