@@ -6,7 +6,7 @@ use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
 use tidewater_simulation::Peer::Standby;
 use tidewater_simulation::{Disk, Fault, World, new_identity, seeds};
 use tidewater_volume::storage::{Directory, Limits, Piece};
-use tidewater_volume::{BLOCK_BYTES, BlockRange, RecoveryPoint, Volume, WriteBehind, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, RecoveryPoint, Volume, WriteOp};
 
 const EARLY_BLOCK: BlockRange = BlockRange { start: 0, end: 1 };
 
@@ -258,33 +258,45 @@ fn a_flush_covers_buffered_writes_and_those_that_have_left_the_buffer() {
     });
 }
 
-/// Acknowledges writes from block 2 on, and now and then writes the buffer behind, some time after that was due.
-/// Returns how many blocks have been acknowledged and flushed when a fault or the block `end` stops it.
-fn write_with_helper(disk: &Disk, volume: &Volume, end: u64) -> [u64; 2] {
-    let (mut acknowledged, mut flushed, mut due) = (2, 1, None);
-    while acknowledged < end && write_to_tail(volume, acknowledged).is_ok() && !disk.is_down() {
-        acknowledged += 1;
-        due = due.or_else(|| volume.replica().write_behind());
-        if fastrand::u8(..6) == 0 {
-            due.take().into_iter().for_each(WriteBehind::run);
-        }
-        if fastrand::u8(..60) == 0 {
-            if volume.replica().sync_sealed_writes(|| ()).is_err() || disk.is_down() {
-                break;
-            }
-            flushed = acknowledged;
-        }
-    }
-    [acknowledged, flushed]
+/// Returns a standby that has acknowledged a write of block 0, and wants each frame written behind. Its first sync ends a segment.
+fn standby_that_writes_behind() -> (Disk, Volume) {
+    let disk = Disk::new(Limits {
+        segment_bytes: 1,
+        commit_bytes: 16 << 10,
+        ..Limits::default()
+    });
+    let identity = new_identity(CopyId(2));
+    let volume = Volume::create(Arc::new(disk.clone()), &identity, 4 << 20).unwrap();
+    volume.replica().seal_point(point(1), true).unwrap();
+    volume.rely_on_cache().unwrap();
+    write_to_tail(&volume, 0).unwrap();
+    (disk, volume)
+}
+
+fn blocks_after_power_cut(disk: &Disk) -> u64 {
+    disk.crash(Fault::PowerCut);
+    disk.restart();
+    written_blocks(&Volume::open(Arc::new(disk.clone())).unwrap().unwrap())
 }
 
 #[test]
-fn a_fault_beside_the_writing_of_the_buffer_loses_no_more_than_it_may() {
+fn a_fault_beside_a_late_helper_loses_no_more_than_it_may() {
     seeds(0..200, || {
-        let (disk, volume) = standby_with_buffered_write();
+        let (disk, volume) = standby_that_writes_behind();
         let fault = [Fault::Kill, Fault::PowerCut][fastrand::usize(..2)];
-        disk.arm(fault, fastrand::u32(..1000));
-        let [acknowledged, flushed] = write_with_helper(&disk, &volume, 200);
+        disk.arm(fault, fastrand::u32(..200));
+        let (mut acknowledged, mut flushed, mut helper) = (1, 0, None);
+        while acknowledged < 40 && write_to_tail(&volume, acknowledged).is_ok() && !disk.is_down() {
+            acknowledged += 1;
+            helper = helper.or_else(|| volume.replica().write_behind());
+            if let Some(helper) = helper.take_if(|_| fastrand::u8(..4) == 0) {
+                helper.run();
+            }
+            let flushes = fastrand::u8(..6) == 0;
+            if flushes && volume.replica().sync_sealed_writes(|| ()).is_ok() && !disk.is_down() {
+                flushed = acknowledged;
+            }
+        }
         disk.crash(fault);
         drop(volume);
         disk.restart();
@@ -297,23 +309,34 @@ fn a_fault_beside_the_writing_of_the_buffer_loses_no_more_than_it_may() {
 #[test]
 fn a_flush_covers_the_frames_that_were_written_behind() {
     seeds(0..30, || {
-        let (disk, volume) = standby_with_buffered_write();
-        (2..40).for_each(|block| write_to_tail(&volume, block).unwrap());
+        let (disk, volume) = standby_that_writes_behind();
         volume.replica().write_behind().unwrap().run();
         assert!(volume.replica().write_behind().is_none());
-        write_to_tail(&volume, 40).unwrap();
+        write_to_tail(&volume, 1).unwrap();
         volume.replica().sync_sealed_writes(|| ()).unwrap();
-        disk.crash(Fault::PowerCut);
-        disk.restart();
-        let found = written_blocks(&Volume::open(Arc::new(disk)).unwrap().unwrap());
-        assert_eq!(found, 41, "a flush covers what was written behind");
+        let found = blocks_after_power_cut(&disk);
+        assert_eq!(found, 2, "a flush covers what was written behind");
     });
 }
 
 #[test]
+fn a_helper_that_comes_after_its_segment_has_ended_leaves_the_next_ones_frames_alone() {
+    let (disk, volume) = standby_that_writes_behind();
+    let late = volume.replica().write_behind().unwrap();
+    volume.replica().sync_sealed_writes(|| ()).unwrap();
+    write_to_tail(&volume, 1).unwrap();
+
+    late.run();
+
+    let is_unwritten = volume.replica().write_behind().is_some();
+    assert!(is_unwritten, "a helper keeps to its segment");
+    volume.replica().sync_sealed_writes(|| ()).unwrap();
+    assert_eq!(blocks_after_power_cut(&disk), 2);
+}
+
+#[test]
 fn a_helper_that_comes_after_its_log_has_gone_writes_nothing() {
-    let (disk, volume) = standby_with_buffered_write();
-    (2..40).for_each(|block| write_to_tail(&volume, block).unwrap());
+    let (disk, volume) = standby_that_writes_behind();
     let late = volume.replica().write_behind().unwrap();
     disk.arm(Fault::Error, 0);
     volume.replica().sync_sealed_writes(|| ()).unwrap_err();

@@ -54,6 +54,8 @@ pub(super) struct LogBuffer {
 }
 
 /// Those of a buffer's frames that the file may lack, which are its newest.
+///
+/// A buffer that has been drained begins a new one. So whoever still has this never gets the frames of a later segment.
 #[derive(Debug, Default)]
 pub(super) struct Unwritten {
     /// Held while any of them are being written. It is taken first.
@@ -167,6 +169,7 @@ impl LogBuffer {
         }
         if self.place.is_empty() {
             mapping.publish(start, OFFSET_PLACE);
+            self.unwritten = Arc::default();
             self.unwritten.frames.lock().0 = start..start;
         } else {
             assert_eq!(self.place.end, frame.start, "no frame is skipped");
