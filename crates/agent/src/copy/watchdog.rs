@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures_util::future::OptionFuture;
 use tidewater_mirror::{LATE_AFTER, Mirror, Presence};
 use tidewater_ownership::{CopyLocation, Mode};
 use tidewater_volume::unblock;
@@ -60,12 +59,6 @@ async fn sleep_while_running(time: Duration) -> Duration {
         longest = longest.max(began.elapsed().saturating_sub(TICK));
     }
     longest
-}
-
-async fn timed(work: impl Future) -> Duration {
-    let began = Instant::now();
-    work.await;
-    began.elapsed()
 }
 
 /// Ends once a replica has had enough time to give signs of life, and returns which part of it is then to blame.
@@ -142,7 +135,7 @@ impl ReplicaWatchdog<'_> {
     async fn until_silent(&self, round_trip: Duration, asks_drive: bool) -> &'static str {
         while !self.mirror.status().borrow().is_lost {
             let has_answered = AtomicBool::new(false);
-            let knocks = || async {
+            let host_answers = async {
                 // Other errors may be this host's own, and prove nothing.
                 let answer = knock(&self.copy.context, &self.to.host).await;
                 if answer.is_err_and(|it| matches!(it.kind(), ConnectionRefused | HostUnreachable))
@@ -151,20 +144,15 @@ impl ReplicaWatchdog<'_> {
                 }
                 has_answered.store(true, Relaxed);
             };
-            // A standby's drive that only crawls keeps a guest as long as one that hangs.
-            let answers = async {
-                loop {
-                    let drive = OptionFuture::from(asks_drive.then(|| self.try_replicas_drive()));
-                    let (host, drive) = tokio::join!(timed(knocks()), timed(drive));
-                    if drive < host + LATE_AFTER || !self.may_limp() {
-                        break;
-                    }
+            let drive_answers = async {
+                if asks_drive {
+                    self.try_replicas_drive().await;
                 }
             };
             let own_drive = || self.time_own_drive();
             tokio::select! {
                 biased;
-                () = answers => sleep(BEFORE_OWN_DRIVE).await,
+                _ = async { tokio::join!(host_answers, drive_answers) } => sleep(BEFORE_OWN_DRIVE).await,
                 what = until_overdue(round_trip, &has_answered, own_drive) => return what,
             }
         }
