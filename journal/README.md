@@ -114,6 +114,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [parallel-flush](parallel-flush.md) | an owner and its sync standby sync at once, driven by the guest's own thread |
 | [standby-buffer](standby-buffer.md) | a sync standby acknowledges unflushed writes from shared memory |
+| [write-path-times](write-path-times.md) | where a commit, a queue of 32 and a large write spend their time, and what stands in the way |
+| [write-behind](write-behind.md) | each block is hashed once, and a sync standby acknowledges bulk from memory |
 | [commit-timeline](commit-timeline.md) | where a commit's time goes on both hosts, its limit, and what each change gained |
 | [one-write-path](one-write-path.md) | one way to write an image, and the rule that nothing blocks a thread with requests |
 | [provenance](provenance.md) | one verdict on whether a copy's files were put back, the seals, and when checksums are kept |
