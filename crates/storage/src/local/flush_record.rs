@@ -321,8 +321,7 @@ impl Record {
 
     /// Submits `request` to a ring of its own, unless the kernel offers none.
     fn start(&self, mounting: Mounting, request: Request) -> Option<Ring> {
-        self.take_ring()
-            .filter(|ring| ring.submit(mounting, request))
+        tidewater_device::mark(b"fsub"); /*P*/let it = self.take_ring().filter(|ring| ring.submit(mounting, request));tidewater_device::mark(b"fsbd"); /*P*/ it
     }
 
     fn take_ring(&self) -> Option<Ring> {
