@@ -4,7 +4,7 @@ Date: 2027-01-10. Status: measurements. It follows [commit-timeline.md](commit-t
 
 ## The method
 
-Probes write each step's time to a file that both agents map. They are in the history just before this entry's first version, with the scripts that read them.
+Probes write each step's time to a file that both agents map. The commit "Add probes for a write's timeline" has them, with the scripts that read them.
 The runs are of `tidewater-bench serving --tls --guests vhost --size-gib 1`, in release builds, on a quiet virtual machine with 32 cores. Each host has a loop device in memory, and the link carries 25 Gb/s.
 On that machine **waking a thread costs the waker 15 to 30 µs, and the woken one about as much.** A loop device is made of kernel threads, so a durable write alone has four such wake-ups.
 

@@ -256,33 +256,3 @@ impl From<std::io::Error> for Error {
 pub fn xxh3(seed: u64, data: &[u8]) -> u64 {
     twox_hash::XxHash3_64::oneshot_with_seed(seed, data)
 }
-
-/// EXPERIMENT
-pub fn off(switch: char) -> bool {
-    static NAME: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
-        let path = std::env::current_exe().unwrap();
-        path.file_name().unwrap().to_string_lossy().strip_prefix("tw-").unwrap_or("").to_owned()
-    });
-    NAME.contains(switch)
-}
-
-/// EXPERIMENT
-pub fn mark(name: &[u8; 4]) {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-    unsafe extern "C" { fn sched_getcpu() -> i32; fn clock_gettime(c: i32, t: *mut [u64; 2]) -> i32; fn gettid() -> i32; }
-    thread_local! { static TID: u64 = unsafe { gettid() } as u64; }
-    static MAP: std::sync::LazyLock<Option<memmap2::MmapRaw>> = std::sync::LazyLock::new(|| {
-        let path = std::env::current_exe().unwrap().with_file_name("probe");
-        let file = std::fs::File::options().read(true).write(true).open(path).ok()?;
-        memmap2::MmapOptions::new().populate().map_raw(&file).ok()
-    });
-    if let Some(map) = &*MAP { unsafe {
-        let p = map.as_mut_ptr().cast::<u64>();
-        let i = AtomicU64::from_ptr(p).fetch_add(1, Relaxed) as usize + 4;
-        if i * 16 + 16 > map.len() { return; }
-        let mut t = [0; 2];
-        clock_gettime(1, &mut t);
-        *p.add(2 * i) = t[0] * 1_000_000_000 + t[1];
-        *p.add(2 * i + 1) = u64::from(u32::from_le_bytes(*name)) | (sched_getcpu() as u64) << 32 | TID.with(|t| *t) << 48;
-    } }
-}

@@ -193,7 +193,7 @@ impl<D: Disk> Requests<D> {
     /// Decodes one request and adds it to the running ones. A request that does not need the
     /// device, or that is malformed, is added as already finished.
     pub(crate) fn start(&mut self, setup: &Setup, ring: usize, head: u16) {
-        tidewater_device::mark(b"take"); /*P*/setup.note_converted();
+        setup.note_converted();
         let chain = setup.rings[ring]
             .chain(head, &setup.memory)
             .inspect_err(|error| tracing::debug!(%error, "a guest's descriptors are malformed"))
@@ -206,7 +206,7 @@ impl<D: Disk> Requests<D> {
                 Ok(Command::Disk(Request::Read { length, .. })) => *length as usize,
                 _ => 0,
             };
-        self.held_bytes += held_bytes; tidewater_device::mark(if held_bytes > 512 { b"reqW" } else { b"reqF" }); /*P*/
+        self.held_bytes += held_bytes;
         let job = Job {
             ring,
             head,
@@ -268,9 +268,9 @@ impl<D: Disk> Requests<D> {
                 disable_broken_ring(setup, job.ring, &error);
             }
         }
-        tidewater_device::mark(b"done"); /*P*/for ring in &mut setup.rings {
+        for ring in &mut setup.rings {
             ring.call_if_due(&setup.memory);
-        }tidewater_device::mark(b"intr"); /*P*/
+        }
     }
 }
 

@@ -135,8 +135,8 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     /// Sends and flushes the frames that have been held.
     pub(crate) async fn write_held(&mut self) -> io::Result<()> {
         let frames = std::mem::take(&mut self.held);
-        if frames.len() < 200 { tidewater_device::mark(b"wrt_"); /*P*/ } self.stream.write_all(&frames).await?;
-        let it = self.stream.flush().await; if frames.len() < 200 { tidewater_device::mark(b"wrtn"); /*P*/ } it
+        self.stream.write_all(&frames).await?;
+        self.stream.flush().await
     }
 
     /// Appends the next frame's header and value to `buffer`.

@@ -413,12 +413,12 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 .map(|(_, payload)| payload.len())
                 .sum::<usize>()
                 <= inline_bytes_max;
-        tidewater_device::mark(b"Sapp"); /*P*/let apply = move |_: &Volume| {
+        let apply = move |_: &Volume| {
             let differing = inbound.apply_batch(batch)?;
             Ok((inbound, differing))
         };
         let (inbound, differing) = self.run_in_order(is_quick, apply).await?;
-        tidewater_device::mark(b"Sapd"); /*P*/self.order.borrow_mut().applied(differing.len());
+        self.order.borrow_mut().applied(differing.len());
         if differing.iter().any(|runs| !runs.is_empty()) {
             self.name_unreadable().await?;
         }
@@ -429,7 +429,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             if first_sync == Some(index) {
                 let (mut sending, mut sent) = (pin!(replies.write_held()), None);
                 inbound.sync(|| sent = sending.as_mut().now_or_never())?;
-                tidewater_device::mark(b"Ssyn"); /*P*/match sent {
+                match sent {
                     Some(result) => result?,
                     None => sending.await?,
                 }

@@ -106,7 +106,7 @@ impl Intake<'_> {
         loop {
             let bytes_before = frames.bytes_read();
             let (message, payload) = tokio::time::timeout(SILENCE_TIMEOUT, frames.read()).await??;
-            tidewater_device::mark(b"Srcv"); /*P*/if let Message::Start {
+            if let Message::Start {
                 bytes_sent, key, ..
             } = &message
                 && number == 0

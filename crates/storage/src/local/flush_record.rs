@@ -321,7 +321,8 @@ impl Record {
 
     /// Submits `request` to a ring of its own, unless the kernel offers none.
     fn start(&self, mounting: Mounting, request: Request) -> Option<Ring> {
-        tidewater_device::mark(b"fsub"); /*P*/let it = self.take_ring().filter(|ring| ring.submit(mounting, request));tidewater_device::mark(b"fsbd"); /*P*/ it
+        self.take_ring()
+            .filter(|ring| ring.submit(mounting, request))
     }
 
     fn take_ring(&self) -> Option<Ring> {

@@ -342,7 +342,7 @@ impl Entry {
             self.transfer.end(result);
             self.transfer.guard = None;
         }
-        if self.receipt.descriptor().is_some() { tidewater_device::mark(b"fend"); /*P*/ }drop(self.receipt);
+        drop(self.receipt);
         // Nobody listens if the transfer's future was dropped.
         self.done.send((self.transfer, result)).ok();
     }

@@ -276,8 +276,8 @@ impl Log {
             self.newest().sequence.next(),
             "no record is skipped"
         );
-        tidewater_device::mark(b"lenc"); /*P*/let parts = self.encode(record, &frame)?;
-        tidewater_device::mark(b"lwri"); /*P*/self.write(frame.start, parts).await?;tidewater_device::mark(b"logd"); /*P*/
+        let parts = self.encode(record, &frame)?;
+        self.write(frame.start, parts).await?;
         if self.form == Form::Framed && record.data().is_some() {
             let receipt = receipt::encode(self.link.salt, sequence);
             self.write(0, vec![receipt]).await?;

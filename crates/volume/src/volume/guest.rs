@@ -126,7 +126,7 @@ impl Volume {
             // confirmed it, so a slow standby delays a drain.
             Request::Flush => permit = None,
         }
-        tidewater_device::mark(b"stgd"); /*P*/drop(queue_guard);
+        drop(queue_guard);
         // After a failed sync the image may return old data. Every later flush fails here, but
         // one would succeed on a replica that has the write and takes the disk over.
         if reply != Reply::Done {
@@ -354,7 +354,7 @@ impl Volume {
     }
 
     async fn write_with(self: &Arc<Self>, staging: Staging, write: WriteOp) -> io::Result<()> {
-        let mut must_block = write.data().is_none() || (write.payload().len() >= 256 << 10 && tidewater_device::off('h') && self.sync_acks().standby().is_some());
+        let mut must_block = write.data().is_none();
         let mut has_lacked_space = false;
         loop {
             let tracker = self.tracker();

@@ -234,7 +234,7 @@ impl Line {
             let mut stats = self.stats.lock();
             (stats.durable, stats.heard_at) = (durable.max(stats.durable), now);
             drop(stats);
-            outbound.applied(&differing, now)?;tidewater_device::mark(b"ackd"); /*P*/
+            outbound.applied(&differing, now)?;
         }
         let mut frames = None;
         if outbound.only_serves_guests() {
@@ -253,12 +253,12 @@ impl Line {
                 outbound.sending(now);
                 writer.hold(&frame.message, &frame.payload)?;
             }
-            tidewater_device::mark(b"send"); /*P*/let bytes = writer.held_bytes();
+            let bytes = writer.held_bytes();
             let mut writing = async move { writer.write_held().await }.boxed();
             if writing.poll_unpin(context)?.is_pending() {
                 wire.writing = Some(writing);
             }
-            tidewater_device::mark(b"sent"); /*P*/outbound.count_sent(bytes);
+            outbound.count_sent(bytes);
             terms.fare.pay(bytes, now);
         }
         (self.is_busy).store(

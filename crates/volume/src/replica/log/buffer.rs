@@ -90,7 +90,7 @@ impl Unwritten {
 
     /// Whether there are so many that they should be written before anybody waits for them.
     pub(super) fn is_due(&self, limits: Limits) -> bool {
-        self.bytes() > limits.commit_bytes / 4 && !tidewater_device::off('b')
+        self.bytes() > limits.commit_bytes / 4
     }
 }
 
@@ -141,7 +141,7 @@ impl LogBuffer {
         // A flush waits for all that is unwritten, so a drive that falls behind must slow the guest.
         let is_near = self.unwritten.bytes() + new_bytes <= self.limits.fold_bytes;
         bytes <= Self::capacity_bytes(self.limits)
-            && (bytes <= self.bytes_for_commits() || (is_affordable && is_near && !tidewater_device::off('b')))
+            && (bytes <= self.bytes_for_commits() || (is_affordable && is_near))
     }
 
     /// Takes the `parts` of the log's next frame, which belongs at `frame`. Returns `false` if there is no room for it.

@@ -183,7 +183,7 @@ impl Replica {
         let Summed { writes, sums } =
             segment.read_summed(&mut records, bytes_max, self.image.size_bytes())?;
         if !writes.is_empty() {
-            tidewater_device::mark(b"Sfo1"); /*P*/folder.apply_all(&writes, &sums, segment.listing(start))?;tidewater_device::mark(b"Sfo2"); /*P*/
+            folder.apply_all(&writes, &sums, segment.listing(start))?;
             crash::point("point-while-folding");
         }
         segment.note_folded(records.start);

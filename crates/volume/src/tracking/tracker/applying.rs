@@ -111,8 +111,8 @@ impl Tracker {
             .with_sums(&sums)
             .listed_in(records_after(batches[0].sequence.0 - 1))
             .paced(&self.write_depth, &mut on_landed);
-        tidewater_device::mark(b"app1"); /*P*/let mut written = self.image.write(batch, Room::Reserve).await;
-        tidewater_device::mark(b"app2"); /*P*/if written.as_ref().is_err_and(is_media_error) || self.is_moving_blocks.load(SeqCst) {
+        let mut written = self.image.write(batch, Room::Reserve).await;
+        if written.as_ref().is_err_and(is_media_error) || self.is_moving_blocks.load(SeqCst) {
             let (this, writes) = (
                 self.this.upgrade().ok_or(VolumeError::Closed)?,
                 writes.clone(),
