@@ -9,7 +9,9 @@
 //! A disk has one *holder*, which may read and write, and at most one *successor*, whose requests wait.
 //! Only a *handover* makes the successor the holder. It says that the holder's guest has stopped for good,
 //! and that its memory has gone to the successor. Each attachment also has its latest [run](crate::runs).
-//! All of this only moves forward, so it merges too.
+//! All of this only moves forward, so it merges too. So does the disk's latest [revert](crate::Revert).
+
+mod stored;
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::HostName;
 use crate::refusal::{Refusal, require};
+use crate::revert::Revert;
 use crate::runs::{Process, Run, RunId};
 
 /// The most hosts that keep a socket for a disk. A guest needs one, and two while it migrates. The
@@ -79,6 +82,8 @@ enum Stage {
     SecondBoot,
     Successor(Run),
     Holder(Run),
+    /// This is no attachment. It carries the revert in a list that is [`stored`].
+    Revert(Revert),
 }
 
 impl Stage {
@@ -184,18 +189,43 @@ pub enum Entry {
 }
 
 /// The attachments of one disk that have not been fenced.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Attachments {
     /// The highest number that any attachment of the disk has had.
     issued: AttachmentNumber,
     /// The holder, and then the successor.
     live: Vec<Attachment>,
+    /// The disk's latest revert. Few disks have one.
+    revert: Option<Box<Revert>>,
 }
 
 impl Attachments {
-    /// Whether the disk has never been attached.
+    /// Whether the disk has never been attached or reverted.
     pub fn is_unused(&self) -> bool {
-        self.issued == AttachmentNumber::NONE
+        self.issued == AttachmentNumber::NONE && self.revert.is_none()
+    }
+
+    /// The disk's latest revert, even if that is over.
+    pub fn revert(&self) -> Option<&Revert> {
+        self.revert.as_deref()
+    }
+
+    pub(crate) fn set_revert(&mut self, revert: Revert) {
+        self.revert = Some(Box::new(revert));
+    }
+
+    pub(crate) fn without_revert(&self) -> Self {
+        Self {
+            revert: None,
+            ..self.clone()
+        }
+    }
+
+    /// Refuses if a process on a host has the disk, or if a guest may be migrating.
+    pub(crate) fn expect_idle(&self) -> Result<(), Refusal> {
+        let mut running = self.live.iter().filter(|it| it.has_local_process());
+        running.find_map(Attachment::in_use).map_or(Ok(()), Err)?;
+        (self.successor()).map_or(Ok(()), |it| Err(Refusal::HasSuccessor(it.host.clone())))
     }
 
     /// The highest number that any attachment of the disk has had.
@@ -317,6 +347,7 @@ impl Attachments {
         let mut merged = Self {
             issued: newer.issued,
             live: newer.live.iter().filter_map(combine).collect(),
+            revert: (&self.revert).max(&other.revert).clone(),
         };
         // A successor ends with its holder. Only version 9 has stored lists in which it had not.
         let lacks_holder = |list: &Self| !list.live.is_empty() && list.holder().is_none();

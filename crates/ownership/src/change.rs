@@ -14,6 +14,7 @@ use crate::io_limits::IoLimits;
 use crate::memory::{LastStop, Reliance};
 use crate::provisioning::Provisioning;
 use crate::record::{CopyLocation, Difference, KeepReason, Mode, Move, MoveStats};
+use crate::revert::RevertChange;
 use crate::runs::{Process, RunId, RunName};
 
 /// One change to a [`crate::DiskRecord`], which [`crate::DiskRecord::apply`] carries out or
@@ -307,6 +308,8 @@ pub enum Change {
     },
     /// Takes, deletes or adopts a snapshot.
     Snapshot(crate::SnapshotChange),
+    /// Takes the disk back to a snapshot.
+    Revert(RevertChange),
 }
 
 impl Change {
@@ -320,6 +323,7 @@ impl Change {
             | Self::PromoteRebuilt { copy, .. }
             | Self::MarkInSync { copy, .. }
             | Self::ImportThick { copy }
+            | Self::Revert(RevertChange::End { copy, .. })
             | Self::Release { copy } => Some(*copy),
             _ => None,
         }

@@ -11,6 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::attachments::{AttachmentNumber, Attachments};
+use crate::revert::RevertStage;
 use crate::runs::RunId;
 
 /// A hypervisor reads this much of a disk when it starts, to guess the disk's geometry. On the
@@ -27,13 +28,16 @@ pub enum Requester {
     Attached(AttachmentNumber),
     /// The process of this run.
     Run(RunId),
+    /// The owner itself, for the revert with this [count](crate::Revert::count). No peer can send it.
+    #[serde(skip)]
+    Revert(u32),
 }
 
 impl Requester {
     /// The attachment through which the requests come, if any.
     pub fn attachment(self) -> Option<AttachmentNumber> {
         match self {
-            Self::Plain => None,
+            Self::Plain | Self::Revert(_) => None,
             Self::Attached(number) => Some(number),
             Self::Run(run) => Some(run.attachment),
         }
@@ -118,7 +122,11 @@ impl GuestFence {
     /// Whether [`GuestFence::admit`] would refuse such a request now.
     pub fn refuses(&self, requester: Requester, is_write: bool) -> bool {
         match requester {
-            Requester::Plain => is_write && !self.known.live().is_empty(),
+            Requester::Plain => {
+                is_write && (!self.known.live().is_empty() || self.known.reverting().is_some())
+            }
+            Requester::Revert(count) => (self.known.revert())
+                .is_some_and(|it| (it.count, it.stage) > (count, RevertStage::Begun)),
             Requester::Attached(number) => self.known.is_fenced(number),
             Requester::Run(run) => {
                 let latest = self.known.get(run.attachment);
@@ -131,8 +139,21 @@ impl GuestFence {
     pub fn admit(&mut self, requester: Requester, access: Access) -> Admission {
         let is_write = access == Access::Write;
         let is_due = match (requester.attachment(), self.refuses(requester, is_write)) {
-            (None, true) => return Admission::ReadOnly,
-            (Some(_), true) => return Admission::Fenced,
+            (_, true) if requester == Requester::Plain => return Admission::ReadOnly,
+            (_, true) => return Admission::Fenced,
+            _ if let Requester::Revert(count) = requester => {
+                (self.enforced.revert()).is_some_and(|it| {
+                    (it.count, it.stage) == (count, RevertStage::Begun) && !self.must_drain()
+                })
+            }
+            _ if self
+                .known
+                .reverting()
+                .or(self.enforced.reverting())
+                .is_some() =>
+            {
+                false
+            }
             (None, false) => !is_write || !self.must_drain(),
             (Some(number), false) => self.enforced.get(number).is_some_and(|stored| {
                 let is_stored = !matches!(requester, Requester::Run(run) if run != stored.run());
@@ -165,6 +186,7 @@ impl GuestFence {
     fn must_drain(&self) -> bool {
         let writer = |list: &Attachments| list.live().first().map(|it| (it.run(), it.is_holder()));
         writer(&self.known) != writer(&self.enforced)
+            || self.known.reverting() != self.enforced.reverting()
     }
 
     /// The list that must be stored next, if the copy has learned anything that it does not enforce.

@@ -169,6 +169,11 @@ random_id! {
 }
 
 random_id! {
+    /// Identifies one order to revert. It is random and never reused. A VM's disks share it.
+    RevertId
+}
+
+random_id! {
     /// Identifies one move. It is random and never reused.
     MoveId
 }

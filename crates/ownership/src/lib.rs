@@ -44,6 +44,7 @@ mod plain_writer;
 mod provisioning;
 mod record;
 mod refusal;
+mod revert;
 mod roll_call;
 mod rules;
 mod runs;
@@ -62,7 +63,7 @@ pub use guest_fence::{Access, Admission, GuestFence, Requester};
 pub use guests::{Goodbye, Guest, Guests, Way};
 pub use ids::{
     BackupId, BackupName, BadName, CopyId, CutId, DiskId, DiskName, DriveId, Epoch, HostName,
-    MoveId, Position, Sequence, SnapshotId, SnapshotName,
+    MoveId, Position, RevertId, Sequence, SnapshotId, SnapshotName,
 };
 pub use io_limits::IoLimits;
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
@@ -83,6 +84,7 @@ pub use record::{
     Replica, ReplicaPurpose, ReplicaStage, Retired, Role, Standby, UnixSeconds,
 };
 pub use refusal::Refusal;
+pub use revert::{DoneRevert, Revert, RevertChange, RevertStage};
 pub use roll_call::{
     Answer, Attendance, Obstacle, RecordMark, ReplicaNotes, RollCall, Settlement, Wait,
 };

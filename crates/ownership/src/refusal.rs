@@ -91,6 +91,15 @@ pub enum Refusal {
     /// The change is about a snapshot that is not listed, or that is in another state.
     #[error("the snapshot has been deleted or replaced meanwhile")]
     NoSnapshot,
+    /// The disk is being reverted.
+    #[error("it is being reverted to a snapshot; try again once that has ended")]
+    Reverting,
+    /// The change is about a revert that is over, or that another has replaced.
+    #[error("its revert has ended or been replaced meanwhile")]
+    NoRevert,
+    /// A backup or a snapshot is about to take its instant.
+    #[error("a backup or a snapshot of it is being taken; try again shortly")]
+    InstantDue,
     /// The record is provisional.
     #[error("it is not known which snapshots it has until a copy serves it again")]
     SnapshotsInDoubt,

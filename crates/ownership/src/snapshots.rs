@@ -197,7 +197,14 @@ impl DiskRecord {
 
     /// Returns whether a copy may begin to take or to receive this snapshot.
     pub fn wants_snapshot(&self, id: SnapshotId) -> bool {
-        self.snapshot(id).is_some() || self.snapshots.pending.iter().any(|it| it.id == id)
+        self.snapshot(id).is_some()
+            || self.snapshots.pending.iter().any(|it| it.id == id)
+            || self.is_reverting_to(id)
+    }
+
+    /// A revert that is done again may go back to a snapshot that has been deleted since.
+    fn is_reverting_to(&self, id: SnapshotId) -> bool {
+        self.attachments.reverting().is_some_and(|it| it.to == id)
     }
 
     /// Returns whether a copy that has `stored` a snapshot must release it. This record may be of any age.
@@ -206,7 +213,7 @@ impl DiskRecord {
         let has_dropped = self.mark().generation == stored.listed.generation
             && self.mark() >= stored.listed
             && !self.wants_snapshot(stored.id);
-        has_dropped || self.snapshots.is_deleted(stored.id)
+        (has_dropped || self.snapshots.is_deleted(stored.id)) && !self.is_reverting_to(stored.id)
     }
 
     /// Returns whether a snapshot that a copy has `stored` may have been confirmed in a history that the registry has lost.

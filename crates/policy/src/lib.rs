@@ -47,6 +47,7 @@ pub mod power_off;
 pub mod rebalance;
 pub mod reconciler;
 pub mod reminders;
+pub mod reverts;
 pub mod roll_call;
 pub mod rollout;
 pub mod schedule;

@@ -73,6 +73,25 @@ impl Vm {
         Ok(old)
     }
 
+    /// The last version that the guest has synced to each of its disks, or has found there.
+    pub fn versions(&self) -> Result<Vec<u64>> {
+        Ok(self.history()?.versions.into_values().collect())
+    }
+
+    /// Empties the log of a guest that has stopped, because its disks have gone back.
+    pub fn forget_history(&self) -> Result<()> {
+        Ok(fs::write(&self.log, "")?)
+    }
+
+    /// The version that the guest has found on each of its disks, at each boot.
+    pub fn found_versions(&self) -> Result<Vec<u64>> {
+        let log = String::from_utf8_lossy(&fs::read(&self.log)?).into_owned();
+        let mut found = Vec::from_iter(log.lines().filter(|it| it.starts_with("found ")));
+        found.sort_unstable();
+        let version = |line: &str| line.trim().rsplit(' ').next().unwrap_or_default().parse();
+        Ok(found.into_iter().map(version).collect::<Result<_, _>>()?)
+    }
+
     fn history(&self) -> Result<History> {
         let bytes = fs::read(&self.log)?;
         let text = String::from_utf8_lossy(&bytes);

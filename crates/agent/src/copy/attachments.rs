@@ -11,7 +11,7 @@ use tidewater_volume::unblock;
 
 use super::handle::LocalCopy;
 use crate::context::Backoff;
-use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, dial};
+use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
 
 /// The longest pause between two tries. It is a judgement, kept short because a guest's write
 /// waits.
@@ -105,21 +105,12 @@ async fn share_with_standby(copy: &LocalCopy, list: &Attachments) {
         {
             mirror.report_lost();
         }
-        let hello = PeerHello {
-            disk: copy.volume.identity().disk,
-            copy: standby.copy,
-            request: PeerRequest::Attachments {
-                from: copy.id(),
-                list: list.clone(),
-            },
-        };
         let telling = async {
-            match dial(&copy.context, &standby, &hello).await {
-                Ok((_, PeerResponse::Attachments)) => {
-                    *copy.shared_attachments.lock() = Some((standby.copy, list.clone()));
-                    copy.context.report_due.notify_one();
-                }
-                _ => backoff.pause().await,
+            if tell(copy, &standby, list).await {
+                *copy.shared_attachments.lock() = Some((standby.copy, list.clone()));
+                copy.context.report_due.notify_one();
+            } else {
+                backoff.pause().await;
             }
         };
         let is_due = || uninformed_standby(copy, list).as_ref() == Some(&standby);
@@ -130,4 +121,12 @@ async fn share_with_standby(copy: &LocalCopy, list: &Attachments) {
             () = dropped => {}
         }
     }
+}
+
+/// Asks the replica `to` to store `list`, and returns whether it has.
+pub(super) async fn tell(copy: &LocalCopy, to: &CopyLocation, list: &Attachments) -> bool {
+    let (from, list) = (copy.id(), list.clone());
+    let hello = copy.hello(to, PeerRequest::Attachments { from, list });
+    let answer = dial(&copy.context, to, &hello).await;
+    matches!(answer, Ok((_, PeerResponse::Attachments)))
 }

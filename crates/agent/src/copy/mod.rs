@@ -35,6 +35,7 @@ mod outbound;
 mod point_reader;
 mod rebuild;
 mod report;
+mod revert;
 mod seed;
 mod snapshots;
 mod space;

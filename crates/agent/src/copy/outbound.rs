@@ -497,6 +497,10 @@ impl Sender {
             _ => return Err(Error::Fenced),
         };
         copy.note_replica(to).await?;
+        let Some(told) = self.stop.run_until_cancelled(copy.tell_revert(to)).await else {
+            return Ok(());
+        };
+        let (told, owner, replica) = (told?, Arc::clone(copy), to.copy);
         let mirror = Arc::clone(&self.mirror);
         let stop = self.stop.clone();
         let route = SocketRoute::new(
@@ -521,6 +525,7 @@ impl Sender {
                     biased;
                     () = stop.cancelled() => Ok(()),
                     _ = hang_up.changed() => Ok(()),
+                    () = owner.outdate_revert(replica, told) => Ok(()),
                     () = revoked => Err(Error::PeerRevoked),
                     result = mirror.send(connection, &route) => result,
                 };

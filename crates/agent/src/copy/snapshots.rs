@@ -92,8 +92,9 @@ pub(super) async fn keep_current(copy: &LocalCopy) {
     loop {
         records.mark_unchanged();
         match copy.release_disowned().await {
-            Ok(()) if records.changed().await.is_err() => return,
-            Ok(()) => {}
+            Ok(true) if records.changed().await.is_err() => return,
+            Ok(true) => {}
+            Ok(false) => sleep(RETRY_INTERVAL).await,
             Err(error) => {
                 tracing::warn!(%error, "cannot release a snapshot; will try again");
                 sleep(RETRY_INTERVAL).await;
@@ -150,14 +151,20 @@ impl LocalCopy {
         self.volume.snapshots().into_iter().find(|it| it.id == id)
     }
 
-    async fn release_disowned(&self) -> io::Result<()> {
+    /// Returns false if one must stay until this standby has all of a revert.
+    async fn release_disowned(&self) -> io::Result<bool> {
         let _changing = self.snapshots.changing.lock().await;
         let Some(record) = self.record_cache.record() else {
-            return Ok(());
+            return Ok(true);
         };
         if self.volume.are_snapshots_unread() {
             let volume = Arc::clone(&self.volume);
             unblock(move || volume.restore_snapshots()).await?;
+        }
+        let is_needed =
+            |it: &Snapshot| record.disowns_snapshot(it) && self.may_revert_to(&record, it.id);
+        if self.volume.has_snapshot(is_needed) {
+            return Ok(false);
         }
         let (held, judge) = (self.volume.snapshots(), Arc::clone(&record));
         // Of one that has been lost only a note is left, which matters while the record lists it.
@@ -170,7 +177,7 @@ impl LocalCopy {
             self.context.report_due.notify_one();
         }
         *self.snapshots.acted_on.lock() = Some(record);
-        Ok(())
+        Ok(true)
     }
 
     pub(super) fn snapshot_report(&self) -> SnapshotReport {

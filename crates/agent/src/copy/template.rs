@@ -30,6 +30,8 @@ const WANTED_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) enum FreezeError {
     #[error("its owner is not serving it")]
     NotServing,
+    #[error("it is being reverted to a snapshot")]
+    Reverting,
     #[error(transparent)]
     Device(#[from] tidewater_device::Error),
     #[error(transparent)]
@@ -60,6 +62,7 @@ impl FrozenTemplate {
                 copy,
             });
         }
+        let before = copy.volume.gate().known_attachments();
         // The saved blocks are bounded by the disk's size, and by the free space.
         let open = move || {
             let frozen_view = copy.volume.open_view_if_serving(u64::MAX)?;
@@ -70,6 +73,10 @@ impl FrozenTemplate {
             }))
         };
         let frozen = unblock(open).await?.ok_or(FreezeError::NotServing)?;
+        let after = frozen.copy.volume.gate().known_attachments();
+        if after.reverting().is_some() || after.revert() != before.revert() {
+            return Err(FreezeError::Reverting);
+        }
         // An owner whose sync standby has replaced it may hold writes that the disk never had.
         frozen.copy.volume.wait_for_standby(false).await?;
         Ok(frozen)

@@ -76,7 +76,9 @@ fn mirrors_of_unit(host: &Host, first: &DiskRecord, to: &HostName) -> Option<Vec
         let disk = host.disk(*id)?;
         let record = disk.record_cache.record()?;
         let standby = record.standby_locations().find(|at| at.host == *to)?;
-        disk.copy(record.owner.copy)?.mirror(standby.copy)
+        let owner = disk.copy(record.owner.copy)?;
+        // No guest could boot from an instant at which a disk is half reverted.
+        (record.attachments.reverting().is_none()).then(|| owner.mirror(standby.copy))?
     };
     first.protected_with.iter().map(mirror).collect()
 }

@@ -3,7 +3,7 @@
 use reqwest::Method;
 
 use super::{Client, ClientResult, segment};
-use crate::operator::{BackupSubject, NamedSnapshot, Snapshot};
+use crate::operator::{AbandonRevert, BackupSubject, NamedSnapshot, Snapshot};
 
 impl Client {
     /// Takes a snapshot of a disk or a VM, and returns once it is durable.
@@ -15,6 +15,16 @@ impl Client {
     pub async fn delete_snapshot(&self, request: &NamedSnapshot) -> ClientResult<()> {
         self.send(Method::POST, "/v1/snapshots/delete", request)
             .await
+    }
+
+    /// Takes a disk, or all the disks of a VM, back to a snapshot, and returns once that is done.
+    pub async fn revert_to_snapshot(&self, request: &NamedSnapshot) -> ClientResult<()> {
+        (self.send(Method::POST, "/v1/snapshots/revert", request)).await
+    }
+
+    /// Ends the unfinished reverts of a disk or a VM, and leaves the disks as they are.
+    pub async fn abandon_revert(&self, request: &AbandonRevert) -> ClientResult<()> {
+        (self.send(Method::POST, "/v1/snapshots/revert/abandon", request)).await
     }
 
     /// The snapshots of a disk or a VM, oldest first.

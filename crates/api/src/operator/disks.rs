@@ -97,6 +97,9 @@ pub struct Disk {
     /// that has ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filling: Option<Filling>,
+    /// The snapshot to which the disk is going back. No guest can use it until that has ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reverting_to: Option<String>,
     /// The copy that the disk was made from. It is set only in the response to a recovery.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<RecoveredFrom>,
@@ -290,7 +293,7 @@ pub struct RecoveredFrom {
     pub point_taken_at: Option<Timestamp>,
     /// The old disk had these contents at most this long ago. Only a standby's age is measured.
     pub age_seconds: Option<f64>,
-    /// Whether the copy was still being filled, so that its image may be incomplete.
+    /// Whether the copy was still being filled, or may lack part of a revert, so that its image may be incomplete.
     pub is_unfinished: bool,
     /// Whether the copy may have taken writes after its sync standby had been promoted. Its image
     /// may then have those writes, and lack earlier ones that were flushed.

@@ -16,7 +16,7 @@ pub fn snapshot_export(disk: &DiskName, id: SnapshotId) -> String {
     format!("{SNAPSHOT_EXPORTS}{disk}/{id}")
 }
 
-/// Names the snapshot that a request is to take or to delete.
+/// Names the snapshot that a request is to take, to delete or to go back to.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NamedSnapshot {
@@ -25,6 +25,14 @@ pub struct NamedSnapshot {
     /// The snapshot's name.
     #[schema(value_type = String)]
     pub name: SnapshotName,
+}
+
+/// Names the disks whose reverts are to be given up.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AbandonRevert {
+    /// The disk or the VM.
+    pub of: BackupSubject,
 }
 
 /// One instant of one or more disks.

@@ -56,6 +56,7 @@ mod reminders;
 mod replaced_hosts;
 mod requests;
 mod restores;
+mod reverts;
 mod roles;
 mod rollouts;
 mod room;

@@ -1,6 +1,7 @@
 //! Changes a disk's record to say what a roll call has decided.
 
 use super::{Answer, Attendance, Obstacle, RollCall, Settlement, Wait};
+use crate::attachments::Attachments;
 use crate::gaps::Gap;
 use crate::ids::{Epoch, Position, Sequence};
 use crate::record::{CopyLocation, DiskRecord, KeepReason, Move, Outcome, Role};
@@ -69,6 +70,7 @@ impl DiskRecord {
             && !self.may_have_successor(chosen, call);
         if !has_every_write {
             next.outdate_guests();
+            next.repeat_missed_revert(chosen);
         }
         self.succeeded_by(next, call)
     }
@@ -175,6 +177,8 @@ impl DiskRecord {
             next.gaps
                 .adopt(&owner.notes.gaps, epoch.max(owner.position.epoch));
             next.learn_from(owner);
+            next.adopt_attachments(&owner.attachments);
+            next.settle_revert(owner, call.generation);
             self.clear_doubtful_marks(next, Some(owner), call);
             if owner.doubt.is_some() || is_new_owner {
                 next.learn_from_replicas(call);
@@ -182,7 +186,7 @@ impl DiskRecord {
             // A replica may have stored an attachment that the owner never heard of. Its number must not
             // be issued again.
             for replica in self.replica_locations().filter_map(|at| call.answer(at)) {
-                next.adopt_attachments(&replica.attachments);
+                next.adopt_fences(&replica.attachments);
             }
             // A fence is confirmed only once the owner has stored it.
             let knows_every_fence = owner.doubt.is_none() && owner.is_live() && !is_new_owner;
@@ -502,7 +506,12 @@ impl DiskRecord {
     /// Takes over what the copy knows and a rolled-back record may lack.
     fn learn_from(&mut self, answer: &Answer) {
         self.size_bytes = self.size_bytes.max(answer.size_bytes);
-        self.adopt_attachments(&answer.attachments);
+        self.adopt_fences(&answer.attachments);
+    }
+
+    /// Adopts all of `stored` but its revert. That overwrites the disk, so only the owner's word counts for it.
+    fn adopt_fences(&mut self, stored: &Attachments) {
+        self.adopt_attachments(&stored.without_revert());
     }
 
     fn confirm(&mut self, call: &RollCall) {

@@ -112,7 +112,7 @@ impl DiskRecord {
         self.rehome_standby(None, now)
     }
 
-    pub(super) fn expect_epoch(&self, expected: Epoch) -> Result<(), Refusal> {
+    pub(crate) fn expect_epoch(&self, expected: Epoch) -> Result<(), Refusal> {
         require(
             self.epoch == expected,
             Refusal::Epoch {

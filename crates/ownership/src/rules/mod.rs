@@ -36,6 +36,7 @@ impl DiskRecord {
             Change::Release { .. } | Change::Keep { .. } | Change::DiscardKept { .. }
         );
         require(!self.deleted || concerns_retired_copy, Refusal::Deleted)?;
+        self.expect_no_revert_in_the_way(change)?;
         let mut record = self.clone();
         record.version += 1;
         // An older build could store such a record. The live role is the one that counts.
@@ -157,6 +158,7 @@ impl DiskRecord {
 
             Change::Backup(change) => self.change_backups(change)?,
             Change::Snapshot(change) => self.change_snapshots(change, now)?,
+            Change::Revert(change) => self.change_revert(change)?,
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,
             Change::NoteToldSize { host, size_bytes } => self.note_told_size(host, *size_bytes)?,
             Change::SetVm(vm) => {

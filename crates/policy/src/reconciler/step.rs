@@ -142,6 +142,7 @@ fn step_disk(cluster: &Cluster, record: &Versioned<DiskRecord>, next: &mut Next)
     next.change(cluster, record, disks::reuse_seed(cluster, record));
     next.change(cluster, record, disks::keep_unreached_copy(cluster, record));
     next.change(cluster, record, crate::snapshots::expiries(record));
+    next.updates.extend(crate::reverts::decide(cluster, record));
     let pruning = standbys::prune_unit(cluster, record);
     next.updates
         .extend(pruning.or_else(|| standbys::follow_unit(cluster, record)));
@@ -149,6 +150,7 @@ fn step_disk(cluster: &Cluster, record: &Versioned<DiskRecord>, next: &mut Next)
     next.wait_if(index.uninitialized.contains(&record.id), Wait::Creation);
     next.wait_if(index.reusing.contains(&record.id), Wait::Replacement);
     next.wait_if(!record.snapshots.pending.is_empty(), Wait::Records);
+    next.wait_if(crate::reverts::waiting(record).is_some(), Wait::Records);
 }
 
 /// The update that passes the disk's move on, redirects it, or ends it without a handoff.

@@ -1,7 +1,7 @@
 //! The `snapshot` commands.
 
 use clap::{Args, Subcommand};
-use tidewater_api::{Client, NamedSnapshot};
+use tidewater_api::{AbandonRevert, Client, NamedSnapshot};
 use tidewater_ownership::SnapshotName;
 
 use super::backups::Subject;
@@ -21,6 +21,20 @@ pub(crate) enum SnapshotCommand {
     },
     /// Delete a snapshot, and free the space that only it needs
     Delete(Named),
+    /// Take a disk, or all the disks of a VM, back to a snapshot
+    ///
+    /// All that has been written since is lost, unless a later snapshot has it. Stop the guest first. If this command is
+    /// interrupted the revert goes on, and no guest can start until it has ended.
+    Revert {
+        #[command(flatten)]
+        of: Subject,
+        /// The snapshot's name
+        #[arg(long, required_unless_present = "abandon")]
+        name: Option<SnapshotName>,
+        /// Give up a revert that cannot end. The disks may then be a mixture of before and after
+        #[arg(long, conflicts_with = "name")]
+        abandon: bool,
+    },
 }
 
 #[derive(Debug, Args)]
@@ -49,6 +63,23 @@ impl SnapshotCommand {
             Self::List { of } => {
                 let snapshots = client.snapshots(&of.into()).await?;
                 output.answer(&snapshots, table(&snapshots))
+            }
+            Self::Revert { of, name: None, .. } => {
+                client
+                    .abandon_revert(&AbandonRevert { of: of.into() })
+                    .await?;
+                let warning = "It may be half done, so check the file systems.";
+                output.answer(&(), format_args!("The revert has been given up. {warning}"))
+            }
+            Self::Revert {
+                of,
+                name: Some(name),
+                ..
+            } => {
+                let request = NamedSnapshot::from(Named { of, name });
+                client.revert_to_snapshot(&request).await?;
+                let name = &request.name;
+                output.answer(&(), format_args!("The revert to snapshot {name} is done."))
             }
             Self::Delete(named) => {
                 let request = NamedSnapshot::from(named);

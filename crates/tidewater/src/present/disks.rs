@@ -80,6 +80,7 @@ impl ForPeople for Disk {
             ),
             ("Checksums", self.unchecked_bytes.map(checksums)),
             ("Waiting", self.waiting.as_ref().map(waiting)),
+            ("Reverting to", self.reverting_to.clone()),
             ("Filling", self.filling.as_ref().map(filling)),
             (
                 "For guests",

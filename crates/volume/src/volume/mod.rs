@@ -12,6 +12,7 @@ mod interrupted;
 pub(crate) mod last_write;
 pub(crate) mod migration;
 mod missing_writes;
+mod revert;
 mod sequence;
 mod snapshot_transfer;
 mod snapshots;

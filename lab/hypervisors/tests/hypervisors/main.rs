@@ -8,6 +8,7 @@ mod evacuations;
 mod handovers;
 mod mobility;
 mod restarts;
+mod reverts;
 mod rollouts;
 mod second_boots;
 mod upgrades;

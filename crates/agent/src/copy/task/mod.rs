@@ -195,6 +195,7 @@ impl CopyTask {
                 backups::keep_shared(&copy),
                 backups::keep_history(&copy),
                 super::snapshots::keep_current(&copy),
+                super::revert::revert_when_ordered(&copy),
                 super::checksums::keep_checked(&copy),
                 async {
                     copy.context.await_version(Version::STAMPED_LOGS).await;

@@ -1,4 +1,4 @@
-//! Finds out whether a disk is in use, before it is deleted.
+//! Finds out whether a disk is in use, before it is deleted or reverted.
 //!
 //! A guest may be connected through any host, and only that host is sure to know. A report from
 //! before the request could miss a guest that has just connected, or count one that has just left.
@@ -22,6 +22,15 @@ pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName)
     controller
         .read_current(|cluster| expect_detached(cluster.record(disk)?))
         .await?;
+    await_counts(controller, std::slice::from_ref(disk), ", or pass --force").await
+}
+
+/// Like [`await_guest_counts`], for `disks` that may be attached. A refusal ends with `advice`.
+pub(super) async fn await_counts(
+    controller: &Controller,
+    disks: &[DiskName],
+    advice: &str,
+) -> ApiResult<()> {
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     let late_host = |cluster: &Cluster| {
         let is_late = |host: &&HostName| !cluster.has_reported_since(host, asked_at);
@@ -34,12 +43,13 @@ pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName)
         .await;
     if let Some(host) = controller.read(late_host) {
         return Err(ApiError::conflict(format!(
-            "{host} has not said whether a guest is using {disk}. Try again, or pass --force"
+            "{host} has not said whether a guest is using {}. Try again{advice}",
+            Vec::from_iter(disks.iter().map(DiskName::as_str)).join(" or ")
         )));
     }
     controller
         .wait_at_most(DISCONNECT_TIMEOUT, |cluster| {
-            guest_host(cluster, disk).is_none()
+            disks.iter().all(|disk| guest_host(cluster, disk).is_none())
         })
         .await;
     Ok(())
@@ -70,7 +80,7 @@ fn expect_detached(record: &DiskRecord) -> ApiResult<()> {
 
 /// A host on which a guest is using the disk. For a host that is silent, the owner answers: a host
 /// that is only paused or cut off keeps its forwarded sessions open, and an agent that died does not.
-fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'a HostName> {
+pub(super) fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'a HostName> {
     let record = cluster.catalog.named(disk)?;
     hosts_up(cluster).find_map(|host| {
         let status = cluster.host_status(host)?;

@@ -12,6 +12,7 @@ pub(crate) mod io;
 pub(crate) mod names;
 pub(crate) mod recovery;
 pub(crate) mod resizing;
+mod reverts;
 pub(crate) mod snapshots;
 pub(crate) mod verification;
 

@@ -410,7 +410,8 @@ fn describe(cluster: &Cluster, record: &DiskRecord, source: &SurvivingCopy) -> R
         point_taken_at,
         age_seconds,
         is_unfinished: source.condition == Condition::Unfinished
-            || disks::has_unproven_point(cluster, location),
+            || disks::has_unproven_point(cluster, location)
+            || tidewater_policy::reverts::may_be_half_reverted(cluster, location),
         may_be_overtaken: source.condition == Condition::Overtaken,
     }
 }

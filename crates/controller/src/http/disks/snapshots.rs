@@ -19,8 +19,8 @@ use super::instants::{self, ATTEMPTS_MAX};
 use crate::controller::{Caller, Controller};
 use crate::http::reply::{Reply, Routes, Shared};
 
-/// How long a new snapshot's answer waits for the standbys that are up to hold it too. It is a judgement.
-const STANDBY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an answer waits for the standbys that are up to have a snapshot or a revert too. It is a judgement.
+pub(super) const STANDBY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -28,6 +28,7 @@ pub(in crate::http) fn routes() -> Routes {
         .routes(routes!(delete_snapshot))
         .routes(routes!(list_disk_snapshots))
         .routes(routes!(list_vm_snapshots))
+        .merge(super::reverts::routes())
 }
 
 /// A snapshot that its owners hold, and that the records still list as pending.

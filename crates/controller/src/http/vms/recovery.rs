@@ -96,7 +96,11 @@ pub(super) async fn recover_vm(
         let is_unfinished = controller.read(|cluster| {
             standbys.iter().any(|&copy| {
                 let host = host.clone();
-                disks::has_unproven_point(cluster, &CopyLocation { host, copy })
+                let at = CopyLocation { host, copy };
+                // No common point is taken during a revert.
+                disks::has_unproven_point(cluster, &at)
+                    || (held.is_none()
+                        && tidewater_policy::reverts::may_be_half_reverted(cluster, &at))
             })
         });
         let from = RecoveredFrom {

@@ -2,6 +2,7 @@
 
 mod chains;
 mod exports;
+mod reverts;
 mod snapshots;
 mod vms;
 

@@ -10,7 +10,7 @@ use crate::drives::{add_drive, is_on};
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts, with_cluster};
 
 /// A snapshot's name, and all that it must show.
-type Known = (String, Vec<u8>);
+pub(super) type Known = (String, Vec<u8>);
 
 impl KnownDisk<'_> {
     /// Takes a snapshot, and then changes the disk.
@@ -20,7 +20,7 @@ impl KnownDisk<'_> {
         self.change().map(|_| (name.to_owned(), content))
     }
 
-    fn delete_snapshot(&self, name: &str) -> Result<()> {
+    pub(super) fn delete_snapshot(&self, name: &str) -> Result<()> {
         let line = format!("snapshot delete {} --name {name}", self.name);
         self.cluster.operate(&line).map(drop)
     }
@@ -47,14 +47,14 @@ impl KnownDisk<'_> {
         })
     }
 
-    fn ensure_snapshots(&self, host: &str, known: &[Known]) -> Result<()> {
+    pub(super) fn ensure_snapshots(&self, host: &str, known: &[Known]) -> Result<()> {
         let exports = self.snapshots_on(host, known)?;
         (exports.iter().zip(known))
             .try_for_each(|(export, (_, content))| export.ensure_holds(content))
     }
 }
 
-fn snapshots(disk: &KnownDisk, count: usize) -> Result<Vec<Known>> {
+pub(super) fn snapshots(disk: &KnownDisk, count: usize) -> Result<Vec<Known>> {
     (0..count)
         .map(|it| disk.snapshot(&format!("day-{it}")))
         .collect()

@@ -1,0 +1,194 @@
+//! Decides whether disks may go back to a snapshot, and when that begins. [`Revert`] has the steps.
+//!
+//! Invariant: all the disks of a VM go back to one instant, or none does.
+//!
+//! They are ordered back in one transaction, and begin in another, once each owner has stored the order. Say that the registry is
+//! then restored, and that only one owner has heard of the beginning. The roll call finds the order on the others, so they begin too.
+
+use tidewater_api::{BackupSubject, NamedSnapshot};
+use tidewater_cluster::store::{RegistryUpdate, Versioned};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_ownership::{
+    Change, CopyLocation, DiskId, DiskRecord, Revert, RevertChange, RevertId, RevertStage, Snapshot,
+};
+
+use crate::changes::random_id;
+use crate::disks::revise_within;
+use crate::facts::guests::has_guest;
+use crate::facts::snapshots::holders;
+use crate::{capacity, checks};
+
+/// An order to revert, and its disks.
+pub type Ordered = (RevertId, Vec<DiskId>);
+
+/// The update that orders the reverts.
+pub fn order(cluster: &Cluster, request: &NamedSnapshot) -> ApiResult<(RegistryUpdate, Ordered)> {
+    let (id, name) = (RevertId(random_id()), &request.name);
+    let (mut update, mut disks, mut instant) = (cluster.new_update(), Vec::new(), None);
+    for record in checks::records_of(cluster, &request.of)? {
+        let (record, disk) = (cluster.record(&record.name)?, &record.name);
+        checks::expect_settled(cluster, record)?;
+        let snapshot = record.snapshot_named(name).ok_or_else(|| {
+            ApiError::not_found(format!("{disk} has no snapshot {name}. `tidewater snapshot list {disk}` shows those that it has"))
+        })?;
+        if *instant.get_or_insert(snapshot.id) != snapshot.id {
+            return Err(ApiError::conflict(format!(
+                "the snapshots {name} of the VM's disks were not taken together. Revert each disk by itself"
+            )));
+        }
+        expect_possible(cluster, record, snapshot)?;
+        disks.push(record.id);
+        let order = Change::Revert(RevertChange::Order {
+            id,
+            to: snapshot.id,
+        });
+        update = revise_within(cluster, update, record, &[order], None)?;
+    }
+    Ok((update, (id, disks)))
+}
+
+fn expect_possible(cluster: &Cluster, record: &DiskRecord, snapshot: &Snapshot) -> ApiResult<()> {
+    let (disk, name) = (&record.name, &snapshot.name);
+    let refuse = |why: String| Err(ApiError::conflict(format!("cannot revert {disk}: {why}")));
+    let mut hosts = record.attachments.live().iter().map(|it| &it.host);
+    if let Some(host) = hosts.find(|host| has_guest(cluster, record, host)) {
+        return refuse(format!("a guest on {host} is using it. Stop that first"));
+    }
+    // A standby that takes over halfway should be able to finish. One that is down must not keep a VM from its recovery.
+    let standby =
+        (record.standby.iter().map(|it| &it.location)).filter(|at| is_following(cluster, at));
+    for at in [&record.owner].into_iter().chain(standby) {
+        let host = &at.host;
+        if !holders(cluster, record, snapshot.id).any(|it| it == at) {
+            return refuse(match *at == record.owner {
+                true => format!("its owner, {host}, is down or lacks the snapshot {name}"),
+                false => format!(
+                    "its standby on {host} lacks the snapshot {name}. Wait for that standby, or remove it"
+                ),
+            });
+        }
+        // Later snapshots keep what the revert overwrites, which is at most what all have saved so far.
+        if record.snapshots.taken.last() != Some(snapshot) {
+            capacity::expect_room(cluster, host, disk, &[cluster.snapshot_bytes(at)])?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether the standby `at` is up, and has a recovery point.
+fn is_following(cluster: &Cluster, at: &CopyLocation) -> bool {
+    cluster.is_up(&at.host)
+        && (cluster.copy_report(at)).is_some_and(|it| it.point_taken_at.is_some())
+}
+
+/// The record's revert, if that has been ordered and has yet to begin.
+pub(crate) fn waiting(record: &DiskRecord) -> Option<&Revert> {
+    (record.attachments.revert()).filter(|it| it.stage == RevertStage::Ordered)
+}
+
+/// The update that begins the record's revert with those of its VM's other disks, or that calls them all off.
+pub(crate) fn decide(cluster: &Cluster, record: &Versioned<DiskRecord>) -> Option<RegistryUpdate> {
+    let &Revert { id, ordered_in, .. } = waiting(record)?;
+    let all = match &record.vm {
+        Some(vm) => Vec::from_iter(cluster.catalog.of_vm(vm)),
+        None => vec![record],
+    };
+    let is_known = |it: &DiskRecord| cluster.catalog.is_settled(it) && it.provisional.is_none();
+    all.iter().all(|it| is_known(it)).then_some(())?;
+    let has_acted = |it: &DiskRecord| {
+        it.attachments
+            .revert()
+            .is_some_and(|it| it.has_acted_on(id))
+    };
+    let may_begin = ordered_in == record.generation || all.iter().any(|it| has_acted(it));
+    let is_stored = |it: &DiskRecord| {
+        let stored = cluster
+            .copy_report(&it.owner)
+            .and_then(|it| it.attachments.revert());
+        stored.is_some_and(|it| it.id == id)
+    };
+    let members = Vec::from_iter(
+        all.into_iter()
+            .filter(|it| waiting(it).is_some_and(|it| it.id == id)),
+    );
+    let change = match may_begin {
+        _ if members.first()?.id != record.id => return None,
+        true => (members.iter().all(|it| is_stored(it))).then_some(RevertChange::Begin(id))?,
+        false => RevertChange::CallOff(id),
+    };
+    members
+        .into_iter()
+        .try_fold(cluster.new_update(), |update, member| {
+            revise_within(
+                cluster,
+                update,
+                member,
+                &[Change::Revert(change.clone())],
+                None,
+            )
+            .ok()
+        })
+}
+
+/// The update that gives up the unfinished reverts of a disk or a VM.
+pub fn abandon(cluster: &Cluster, of: &BackupSubject) -> ApiResult<RegistryUpdate> {
+    let mut update = None;
+    for record in checks::records_of(cluster, of)? {
+        checks::expect_settled(cluster, &record)?;
+        if let Some(revert) = record.attachments.reverting() {
+            let so_far = update.unwrap_or_else(|| cluster.new_update());
+            let (record, change) = (
+                cluster.record(&record.name)?,
+                RevertChange::CallOff(revert.id),
+            );
+            update = Some(revise_within(
+                cluster,
+                so_far,
+                record,
+                &[Change::Revert(change)],
+                None,
+            )?);
+        }
+    }
+    update.ok_or_else(|| ApiError::conflict("no revert is under way"))
+}
+
+/// How the reverts have ended, or `None` while any may still end well.
+pub fn outcome(cluster: &Cluster, (id, disks): &Ordered) -> Option<ApiResult<()>> {
+    let mut failed = Vec::new();
+    for disk in disks {
+        let Some(record) = cluster.catalog.disks.get(disk).filter(|it| !it.deleted) else {
+            return Some(Err(ApiError::conflict("the disk has been deleted")));
+        };
+        let list = &record.attachments;
+        if list.reverting().is_some_and(|it| it.id == *id) || !cluster.catalog.is_settled(record) {
+            return None;
+        }
+        let is_done = list.revert().is_some_and(|it| it.has_acted_on(*id));
+        failed.extend((!is_done).then_some(record.name.as_str()));
+    }
+    Some(match failed.is_empty() {
+        true => Ok(()),
+        false => Err(ApiError::conflict(format!(
+            "the revert of {} was replaced, given up, or called off by a restart of the controllers. Run the command again",
+            failed.join(", ")
+        ))),
+    })
+}
+
+/// Whether each standby of the ordered disks that is up has all of its revert.
+pub fn has_reached_standbys(cluster: &Cluster, (_, disks): &Ordered) -> bool {
+    let standbys =
+        (cluster.catalog.records(disks)).filter_map(|it| Some(&it.standby.as_ref()?.location));
+    (standbys.filter(|at| is_following(cluster, at))).all(|at| !may_be_half_reverted(cluster, at))
+}
+
+/// Whether the copy `at` may have some of a revert's writes, and lack others.
+pub fn may_be_half_reverted(cluster: &Cluster, at: &CopyLocation) -> bool {
+    cluster.copy_report(at).is_some_and(|copy| {
+        let recorded =
+            (cluster.catalog.disks.get(&copy.disk)).and_then(|it| it.attachments.revert());
+        (recorded.max(copy.attachments.revert()))
+            .is_some_and(|it| it.may_be_half_done_at(copy.durable))
+    })
+}

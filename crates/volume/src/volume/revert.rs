@@ -1,0 +1,104 @@
+//! Finds the writes that take a disk back to one of its snapshots.
+//!
+//! Invariant: the disk and a snapshot differ only in blocks that the history has saved since, and beyond the snapshot's size.
+//!
+//! The writes go the ordinary way, so standbys, checksums, backups and later snapshots all follow. Say that a revert is cut short.
+//! The next try finds the same blocks, and leaves out those that are equal by now.
+
+use std::io;
+
+use tidewater_device::{Error, Request};
+use tidewater_ownership::Position;
+
+use super::Volume;
+use crate::history::FrozenView;
+use crate::storage::expect_room;
+use crate::{ByteRange, pieces};
+
+/// The most that one call of [`Volume::writes_back_to`] reads.
+const READ_BYTES_MAX: u64 = 4 << 20;
+/// The most that one call looks through.
+const SPAN_BYTES_MAX: u64 = 1 << 30;
+/// A revert waits unless this much is free, so that it never makes the history give up a snapshot. It is a judgement, which
+/// allows for the writes that are staged, their log, and the blocks that they displace.
+const ROOM_BYTES: u64 = 16 * READ_BYTES_MAX;
+
+impl Volume {
+    /// Returns the next writes from `offset` on that make the disk read as `snapshot`, and the offset to go on from. No write
+    /// beyond `offset` may be staged. It blocks.
+    pub fn writes_back_to(
+        &self,
+        snapshot: &FrozenView,
+        offset: u64,
+    ) -> Result<(Vec<Request>, u64), Error> {
+        expect_room(&*self.directory, ROOM_BYTES)?;
+        let size_bytes = snapshot.size_bytes();
+        let (span, changed) = if offset < size_bytes {
+            let span = offset..size_bytes.min(offset + SPAN_BYTES_MAX);
+            (span.clone(), snapshot.saved_in(&span)?)
+        } else {
+            self.data_from(offset)?
+        };
+        let (mut writes, mut read_bytes) = (Vec::new(), 0);
+        for piece in changed
+            .into_iter()
+            .flat_map(|run| pieces(run, READ_BYTES_MAX / 4))
+        {
+            if read_bytes >= READ_BYTES_MAX {
+                return Ok((writes, piece.start));
+            }
+            let length = piece.end - piece.start;
+            read_bytes += length;
+            let zero = |offset| Request::Zero {
+                offset,
+                length,
+                fua: false,
+            };
+            if piece.start >= size_bytes {
+                writes.push(zero(piece.start));
+                continue;
+            }
+            let old = snapshot.read(piece.clone())?;
+            // A block that cannot be read is mended by the write.
+            if self.read_image(&piece).is_ok_and(|now| now == old) {
+                continue;
+            }
+            writes.push(match old.iter().all(|it| *it == 0) {
+                true => zero(piece.start),
+                false => Request::Write {
+                    offset: piece.start,
+                    data: old.into(),
+                    fua: false,
+                },
+            });
+        }
+        Ok((writes, span.end))
+    }
+
+    fn read_image(&self, bytes: &ByteRange) -> io::Result<Vec<u8>> {
+        self.image.read(bytes.clone())
+    }
+
+    /// Returns a span of the image that begins at `offset`, and the parts of it that may have data.
+    fn data_from(&self, offset: u64) -> io::Result<(ByteRange, Vec<ByteRange>)> {
+        let (mut end, mut data) = (offset, Vec::new());
+        for extent in self
+            .image
+            .extents(offset..self.size_bytes().min(offset + SPAN_BYTES_MAX))?
+        {
+            data.extend((!extent.hole).then_some(end..end + extent.length));
+            end += extent.length;
+        }
+        Ok((offset..end, data))
+    }
+
+    /// Returns the position of a copy that holds every write made so far. This copy never restarts below it. It blocks.
+    pub fn settle_position(&self) -> io::Result<Position> {
+        let position = Position {
+            epoch: self.epochs().won,
+            sequence: self.newest_sequence(),
+        };
+        self.bump_durable_sequence()?;
+        Ok(position)
+    }
+}
