@@ -93,6 +93,9 @@ pub struct History {
     pub controllers_work: BTreeMap<String, u64>,
     /// What happened to each disk, by its name. Names are never reused.
     pub disks: BTreeMap<String, DiskHistory>,
+    /// What was read from the disks that were reverted.
+    #[serde(default)]
+    pub reverts: Vec<Seen<crate::reverts::Revert>>,
     /// What happened to each VM that is protected as a unit, by its name.
     #[serde(default)]
     pub vms: BTreeMap<String, VmHistory>,

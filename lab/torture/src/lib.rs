@@ -20,6 +20,7 @@ mod nbd;
 mod nemesis;
 mod operator;
 pub mod outside;
+pub mod reverts;
 mod rivals;
 pub mod rollouts;
 pub mod run;

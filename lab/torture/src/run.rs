@@ -425,6 +425,9 @@ pub(crate) fn with_operators(
                 })
             })
             .collect();
+        if harness.has_snapshots {
+            scope.spawn(|| crate::reverts::keep_reverting(harness, random));
+        }
         let faults_made = make_faults();
         *harness.phase.lock() = Phase::Over;
         operators

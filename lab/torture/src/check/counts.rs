@@ -111,6 +111,10 @@ impl Counts {
         for vm in history.vms.values() {
             counts.add_vm(vm, &faults);
         }
+        for revert in &history.reverts {
+            counts.add("reverts", revert.value.is_confirmed.into());
+            counts.add("reverts:early-reads", (!revert.value.is_confirmed).into());
+        }
         let restores = Restores::new(history);
         for disk in history.disks.values() {
             counts.add("disks", 1);

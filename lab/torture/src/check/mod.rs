@@ -61,6 +61,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         }
     }
     rollouts::check(history, &mut findings);
+    snapshots::check_reverts(history, &mut findings);
     let restores = Restores::new(history);
     for (name, disk) in &history.disks {
         findings.disk = Some(name.clone());

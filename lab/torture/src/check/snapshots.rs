@@ -8,7 +8,7 @@ use super::{
     ledger::Ledger,
     verdict::{Breach, Findings},
 };
-use crate::history::{DiskHistory, Export, Request};
+use crate::history::{DiskHistory, Export, History, Request, SECTORS, Seen};
 
 pub(super) fn check(disk: &DiskHistory, ledger: &Ledger, findings: &mut Findings) {
     let mut first_seen = HashMap::new();
@@ -29,6 +29,20 @@ pub(super) fn check(disk: &DiskHistory, ledger: &Ledger, findings: &mut Findings
                     format!("{export}, taken in {span:?}: sector {sector} first held {first}, and {now} on {host}")
                 });
             }
+        }
+    }
+}
+
+/// Checks that a disk is never read half reverted, and is wholly reverted once its command has said so. The rig gives these disks
+/// no witness, so the loss of any host's storage excuses that.
+pub(super) fn check_reverts(history: &History, findings: &mut Findings) {
+    for Seen { span, value } in &history.reverts {
+        let is_whole = |sectors| sectors == SECTORS as usize;
+        let is_right =
+            is_whole(value.reverted) || (is_whole(value.unchanged) && !value.is_confirmed);
+        let mut faults = history.faults.iter();
+        if !is_right && !faults.any(|it| it.kind.destroys_storage() && it.span.overlaps(*span)) {
+            findings.add(Breach::HalfReverted, span.end, || format!("{value:?}"));
         }
     }
 }

@@ -45,6 +45,8 @@ pub enum Breach {
     UnmarkedChange,
     /// A snapshot has a write from after its command, or differs between two readers.
     SnapshotChanged,
+    /// A disk was read with a part of a revert, or without one that had been confirmed.
+    HalfReverted,
     /// A current sync standby was not promoted, though only its owner was in trouble.
     PromotionRefused,
     /// `disk verify` found copies that differ.
