@@ -84,7 +84,7 @@ pub use record::{
     Replica, ReplicaPurpose, ReplicaStage, Retired, Role, Standby, UnixSeconds,
 };
 pub use refusal::Refusal;
-pub use revert::{DoneRevert, Revert, RevertChange, RevertStage};
+pub use revert::{DoneRevert, REVERT_ROOM_BYTES, Revert, RevertChange, RevertStage};
 pub use roll_call::{
     Answer, Attendance, Obstacle, RecordMark, ReplicaNotes, RollCall, Settlement, Wait,
 };

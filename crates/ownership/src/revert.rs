@@ -25,6 +25,10 @@ use crate::refusal::{Refusal, require};
 use crate::roll_call::Answer;
 use crate::snapshots::SnapshotChange;
 
+/// A revert is refused or waits unless its drive has this much to spare, so that it never costs a snapshot. It is a judgement,
+/// which allows for the writes that are staged, their log, and the blocks that they displace.
+pub const REVERT_ROOM_BYTES: u64 = 64 << 20;
+
 /// A disk's latest revert. Of two versions, the later compares as greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Revert {

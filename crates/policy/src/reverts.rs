@@ -9,7 +9,8 @@ use tidewater_api::{BackupSubject, NamedSnapshot};
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{
-    Change, CopyLocation, DiskId, DiskRecord, Revert, RevertChange, RevertId, RevertStage, Snapshot,
+    Change, CopyLocation, DiskId, DiskRecord, REVERT_ROOM_BYTES, Revert, RevertChange, RevertId,
+    RevertStage, Snapshot,
 };
 
 use crate::changes::random_id;
@@ -53,6 +54,12 @@ fn expect_possible(cluster: &Cluster, record: &DiskRecord, snapshot: &Snapshot) 
     let mut hosts = record.attachments.live().iter().map(|it| &it.host);
     if let Some(host) = hosts.find(|host| has_guest(cluster, record, host)) {
         return refuse(format!("a guest on {host} is using it. Stop that first"));
+    }
+    if capacity::spare_bytes(cluster, &record.owner).is_some_and(|it| it < REVERT_ROOM_BYTES) {
+        let host = &record.owner.host;
+        return refuse(format!(
+            "its drive on {host} is full. Make room there, or move the disk first"
+        ));
     }
     // A standby that takes over halfway should be able to finish. One that is down must not keep a VM from its recovery.
     let standby =

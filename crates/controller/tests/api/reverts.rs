@@ -9,6 +9,7 @@ on_both_registries! {
     a_cold_start_before_every_owner_has_stored_the_order_calls_all_of_it_off,
     a_restored_registry_begins_every_disk_if_one_has_begun,
     a_standbys_word_reverts_no_disk,
+    a_full_host_is_given_no_revert,
     a_vm_with_a_disk_that_lacks_the_snapshot_is_not_reverted,
 }
 
@@ -112,4 +113,16 @@ async fn a_vm_with_a_disk_that_lacks_the_snapshot_is_not_reverted(cluster: Clust
     let refusal = cluster.client.revert_to_snapshot(&monday()).await;
     assert_refused(refusal, "swap has no snapshot monday");
     assert_eq!(reverts(&cluster).await, None);
+}
+
+async fn a_full_host_is_given_no_revert(mut cluster: Cluster) {
+    create_vm(&cluster).await;
+    cluster
+        .agent("ash")
+        .script(|report| report.free_bytes = 1 << 20);
+    until(async || (cluster.host("ash").await.free_bytes == 1 << 20).then_some(())).await;
+    assert_refused(
+        cluster.client.revert_to_snapshot(&monday()).await,
+        "is full",
+    );
 }

@@ -147,6 +147,9 @@ pub(crate) enum DiskCommand {
         repair: bool,
     },
     /// End a disk's wait. It may then lack flushed writes, and any copy that may hold them is kept
+    ///
+    /// A copy from before the end of the disk's last revert does that revert again, and so loses what it has from before. To
+    /// keep that, run `disk recover` first.
     ForceStart {
         /// The disk's name
         disk: DiskName,

@@ -8,7 +8,7 @@
 use std::io;
 
 use tidewater_device::{Error, Request};
-use tidewater_ownership::Position;
+use tidewater_ownership::{Position, REVERT_ROOM_BYTES};
 
 use super::Volume;
 use crate::history::FrozenView;
@@ -19,9 +19,6 @@ use crate::{ByteRange, pieces};
 const READ_BYTES_MAX: u64 = 4 << 20;
 /// The most that one call looks through.
 const SPAN_BYTES_MAX: u64 = 1 << 30;
-/// A revert waits unless this much is free, so that it never makes the history give up a snapshot. It is a judgement, which
-/// allows for the writes that are staged, their log, and the blocks that they displace.
-const ROOM_BYTES: u64 = 16 * READ_BYTES_MAX;
 
 impl Volume {
     /// Returns the next writes from `offset` on that make the disk read as `snapshot`, and the offset to go on from. No write
@@ -31,7 +28,7 @@ impl Volume {
         snapshot: &FrozenView,
         offset: u64,
     ) -> Result<(Vec<Request>, u64), Error> {
-        expect_room(&*self.directory, ROOM_BYTES)?;
+        expect_room(&*self.directory, REVERT_ROOM_BYTES)?;
         let size_bytes = snapshot.size_bytes();
         let (span, changed) = if offset < size_bytes {
             let span = offset..size_bytes.min(offset + SPAN_BYTES_MAX);

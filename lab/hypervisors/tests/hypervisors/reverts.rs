@@ -47,7 +47,7 @@ fn a_guest_whose_files_were_overwritten_boots_from_its_reverted_disks() -> Resul
             );
             wait_for("the disk to be read", TIMEOUT, || {
                 ash.shell(&format!(
-                    "nbdcopy 'nbd+unix:///{export}?socket={socket}' /srv/copy.raw"
+                    "qemu-img convert -f raw 'nbd+unix:///{export}?socket={socket}' /srv/copy.raw"
                 ))
             })?;
             ash.shell("e2fsck -p -E journal_only /srv/copy.raw; e2fsck -fn /srv/copy.raw")?;
