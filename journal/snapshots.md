@@ -37,4 +37,4 @@ that has snapshots, and the leader makes it a seed once the new owner has report
 - If the former owner is back before the leader has made it a seed, the new standby there is filled from nothing.
 - A record keeps 512 tombstones. A copy that stays away through more deletions than that, and a cold start, brings its snapshots back.
 - A restore forgets later deletions. Such a snapshot is listed again, raises `snapshot_lost`, and must be deleted once more.
-- No snapshot is adopted from a copy that a roll call has merely found, because any host can claim one.
+- A copy that a roll call has merely found counts only if it can prove itself, because any host can claim one. At first none counted, and such a copy was then kept for good, for snapshots that no operator could name.

@@ -254,7 +254,8 @@ fn a_standby_ends_a_revert_that_the_registry_has_forgotten() -> Result<()> {
             let _unconfirmed = hasty.run(&["disk", "attach", "db", "--host", "birch", "--force"]);
             Ok(cluster.operate("disk show db")?["writer"] == "birch")
         })?;
-        cluster.operate("host remove ash")?;
+        cluster.node("ash").wipe()?;
+        cluster.node("ash").start()?;
         wait_for("the start", TIMEOUT, || {
             cluster.operate("disk force-start db --use birch")
         })?;
