@@ -58,6 +58,55 @@ def standby_is_promoted(disk):
     end(disk, guest)
 
 
+def standby_crashes_under_bulk(disk):
+    "A guest keeps eight large writes in flight. Its owner is killed, and the sync standby loses power and is read, or is killed too and takes over."
+    with frail_host(disk) as (host, device, _):
+        tw(f'disk create {disk} --size 16M --host ash')
+        tw(f'standby add {disk} --to {host} --sync')
+        assert eventually(lambda: show(disk)['standby']['can_promote'])
+        device['delay_micros'], is_cut = draw.choice((0, 300)), draw.random() < 0.5
+        begun, answered, flushed, noise = [0] * 8, [0] * 8, [0] * 8, draw.randbytes(2 << 20)
+
+        def contents(place, number):
+            return bytearray(noise[number * 8 + place:][:(1 << 20) - place * SECTOR] if number else (1 << 20) - place * SECTOR)
+
+        def write(place):
+            link = Nbd(uri('ash', disk))
+            with contextlib.suppress(Failed):
+                while True:
+                    begun[place] += 1
+                    link.request('write', place * 4099, contents(place, begun[place]), seconds=5)
+                    answered[place] = begun[place]
+                    if place == 0 and draw.random() < 0.3:
+                        covered = list(answered)
+                        link.request('flush', seconds=5)
+                        flushed[:] = covered
+
+        for writer in (writers := [threading.Thread(target=write, args=[place]) for place in range(8)]):
+            writer.start()
+        time.sleep(draw.uniform(1, 4))
+        agents['ash']['p'].send_signal(19)
+        is_in_sync = eventually(lambda: show(disk)['standby']['can_promote'], 0.1)
+        device.cut_power(agents[host]['p'], draw.choice((0, 50))) if is_cut else stop(host)
+        stop('ash')
+        for writer in writers:
+            writer.join()
+        if is_cut:
+            device.mount()
+        device['delay_micros'] = 0
+        start(host)
+        if is_in_sync and (is_cut or judge(46, eventually(lambda: command(f'standby promote {disk}').code == 0, 10), 'a sync standby whose agent had crashed cannot be promoted')):
+            link = eventually(lambda: Nbd(uri(host, disk)))
+            for place in range(8):
+                found, least = link.request('read', place * 4099, count=2048 - place), (flushed if is_cut else answered)[place]
+                versions = [contents(place, number) for number in range(least, begun[place] + 1)]
+                is_right = all(any(found[at:at + SECTOR] == it[at:at + SECTOR] for it in versions) for at in range(0, len(found), SECTOR))
+                judge(1 if is_cut else (3, 189), is_right, f'place {place} lacks write {least} of {begun[place]}')
+            say(sum(answered), 'writes')
+        start('ash')
+        end(disk)
+
+
 def evacuation_is_returned(disk):
     with frail_host(disk) as (host, device, _):
         guest, how = busy(disk, host), draw.choice(CHANGES)
@@ -125,4 +174,4 @@ def prepared_move_to_the_standby_gets_ready(disk):
     prepared_move_gets_ready(disk, 'birch')
 
 
-play([standby_is_promoted, evacuation_is_returned, ready_move_has_every_write, prepared_move_gets_ready, prepared_move_to_the_standby_gets_ready], keep_logs_and_clean)
+play([standby_is_promoted, standby_crashes_under_bulk, evacuation_is_returned, ready_move_has_every_write, prepared_move_gets_ready, prepared_move_to_the_standby_gets_ready], keep_logs_and_clean)
