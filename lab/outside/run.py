@@ -7,7 +7,7 @@ HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parent.parent
 PROMISES = {int(number): text for number, text in re.findall(r'^- \*+P(\d+)\*+ (.*)$', (PROJECT / 'docs/promises.md').read_text(), re.M)}
 PROMISES = dict(sorted(PROMISES.items()))
-GIVEN = {*range(1, 226), *range(240, 244), *range(260, 265)}  # Later ones are numbered in tens, by subject.
+GIVEN = {*range(1, 226), *range(240, 244), *range(260, 265), *range(270, 276)}  # Later ones are numbered in tens, by subject.
 assert GIVEN <= set(PROMISES), f'docs/promises.md has lost the promises {sorted(GIVEN - set(PROMISES))}'
 # The promises that each claim of the drills tests.
 CLAIMS = {'FlushedWriteSurvives': [1, 2, 6], 'AcknowledgedWriteIsVisible': [3], 'OnlyWrittenDataIsRead': [5, 12], 'OnlyTheOwnerWrites': [11], 'EpochsOnlyRise': [14],
@@ -42,13 +42,14 @@ def jobs():
     yield 'openstack-sample', 'openstack-sample', 1800, [PROJECT / 'scripts/test-openstack', *SAMPLE]
     yield 'trials', 'trial-fleet', scaled(180), python(HERE / 'trials/fleet.py', OPTIONS.seed, scaled(180))
     yield 'trials', 'trial-limping', max(scaled(600), 900), python(HERE / 'trials/limping.py', OPTIONS.seed, scaled(600))  # One pass takes that long.
-    yield 'trials', 'trial-waves', max(scaled(60), 300), python(HERE / 'trials/waves.py', OPTIONS.seed, scaled(60))
+    for trial in 'waves', 'snapshots':
+        yield 'trials', f'trial-{trial}', max(scaled(60), 360), python(HERE / f'trials/{trial}.py', OPTIONS.seed, scaled(60))
     for seed in OPTIONS.seed, OPTIONS.seed + 1:
         yield 'storm', f'storm-{seed}', scaled(150), python(HERE / 'promise_check.py', '--seed', seed, '--seconds', scaled(150), '--keep', OPTIONS.out / f'storm-{seed}')
     for name, stories in LIBVIRT_STORIES.items():
         yield 'libvirt', f'libvirt-{name}', scaled(120), python(HERE / 'machines.py', OPTIONS.seed, scaled(120) * (name != 'replies'), *stories.split())
     for trial in sorted(HERE.glob('trials/[a-z]*.py')):
-        if trial.stem not in ('common', 'fleet', 'limping', 'waves'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
+        if trial.stem not in ('common', 'fleet', 'limping', 'waves', 'snapshots'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
     yield 'stories', 'stories', 600, [PROJECT / 'scripts/defects', '--fixed', '--jobs', '1', *STORIES]
     for mode in 'plain', 'vm':
         yield 'strict', f'strict-{mode}', scaled(50), python(PROJECT / 'lab/defects/durability/power_cut_fuzz.py', OPTIONS.seed, scaled(50), 'strict', mode)
