@@ -337,12 +337,16 @@ fn is_of_a_refused_promotion(
     };
     let is_its_start = |command: &Command| sightings.iter().any(|seen| seen.span == command.span);
     let is_its_promotion = |command: &Command| {
-        let standby = owners
-            .before(command.span)
-            .and_then(|view| view.value.standby.as_ref());
+        // The standby may be replaced while the command waits for it.
+        let during = disk
+            .views
+            .iter()
+            .filter(|it| it.span.overlaps(command.span));
+        let views = owners.before(command.span).into_iter().chain(during);
+        let mut standbys = views.filter_map(|view| view.value.standby.as_ref());
         command.order == Order::Promote
             && matches!(&command.outcome, Outcome::Refused(why) if why.contains(error))
-            && standby.map(|standby| &standby.host) == end.to.as_ref()
+            && standbys.any(|standby| Some(&standby.host) == end.to.as_ref())
             && command
                 .span
                 .extended(60 * SECOND)

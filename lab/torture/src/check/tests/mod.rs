@@ -310,6 +310,25 @@ fn a_refused_promotion_ends_its_own_move_and_no_other() {
 }
 
 #[test]
+fn a_refused_promotion_may_have_gone_to_a_standby_that_came_during_it_but_not_after() {
+    let replaced = |is_during| {
+        breaches(|scenario| {
+            scenario.order(Order::Promote, Outcome::Refused("no".into()));
+            scenario.show(1, "ash", 0.0);
+            let disk = scenario.disk();
+            let view = disk.views.last_mut().unwrap();
+            view.value.standby.as_mut().unwrap().host = "birch".into();
+            if is_during {
+                disk.commands[0].span.end = view.span.end;
+            }
+            scenario.show_move_to("birch", "aborted", Some("no"));
+        })
+    };
+    assert_eq!(replaced(true), []);
+    assert_eq!(replaced(false), [MoveFaked]);
+}
+
+#[test]
 fn a_standby_shows_one_point_that_respects_flush_order() {
     let images = |is_flushed, images: &[[Content; 2]]| {
         breaches(|scenario| {
