@@ -8,13 +8,31 @@ from pathlib import Path
 from _hosts import *
 
 
+def has_shut_itself_down(device, kernel_log):
+    "An XFS does that if it hears of the failed flush, and the replayer then only mounts it again. This closes the log."
+    time.sleep(1)
+    lines = []
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            lines.append(os.read(kernel_log, 8192).decode())
+    os.close(kernel_log)
+    return any(f'XFS ({os.path.basename(device.loop)})' in it and 'log i/o error' in it.lower() for it in lines)
+
+
 def drive_stays_stopped(disk):
     "The replayer runs, but an operator keeps a file on the drive."
     with frail_host(disk, has_replayer=True) as (host, device, systemd):
         guest, notes = busy(disk, host), Path(device.dir, 'notes.txt')
         guest.may_lose, guest.flush_share = True, 0.5
         drive.sh(f'echo mine > {notes}; sync -f {notes}')
+        kernel_log = os.open('/dev/kmsg', os.O_RDONLY | os.O_NONBLOCK)
+        os.lseek(kernel_log, 0, os.SEEK_END)
         fail_a_flush(device)
+        if has_shut_itself_down(device, kernel_log):
+            judge(208, eventually(systemd.replays) and notes.read_text() == 'mine\n', 'an XFS that had shut itself down has not been replayed')
+            guest.stop(at_once=True)
+            guest.ledger.check((1, 208), eventually(lambda: read_whole(follow(disk))), f'{disk} after a replay', only_flushed=True)
+            return end(disk, guest)
         if not judge(208, eventually(lambda: fires('drive_unavailable', host=host)), 'a failed flush has raised no alert'):
             return end(disk, guest)
         is_journal_broken = 'Input/output' in sp.run(['cat', notes], capture_output=True, text=True, check=False).stderr
