@@ -84,6 +84,12 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// device that needs a sign of life calls `send`, which makes the server send bytes for the
     /// guest's host to acknowledge. A server that will have none to send closes the connection.
     fn probe_client(&self, _send: impl FnOnce()) {}
+
+    /// Advances this thread's exchanges with sync standbys without its runtime's help, and returns whether it has any.
+    /// A server calls this whenever it polls its requests. It never blocks.
+    fn poll_standbys(&self) -> bool {
+        false
+    }
 }
 
 /// One command from a guest. Offsets and lengths are in bytes.
@@ -255,4 +261,13 @@ impl From<std::io::Error> for Error {
 #[inline(never)]
 pub fn xxh3(seed: u64, data: &[u8]) -> u64 {
     twox_hash::XxHash3_64::oneshot_with_seed(seed, data)
+}
+
+/// EXPERIMENT
+pub fn off(switch: char) -> bool {
+    static NAME: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+        let path = std::env::current_exe().unwrap();
+        path.file_name().unwrap().to_string_lossy().strip_prefix("tw-").unwrap_or("").to_owned()
+    });
+    NAME.contains(switch)
 }

@@ -30,3 +30,12 @@ pub(crate) use own_copy::OwnCopy;
 pub(crate) use runs::{GuestList, OldList, Runs, keep_guests_stored, keep_runs};
 pub(crate) use sockets::{keep_nbd_socket, keep_sockets, longest_socket_name};
 pub(crate) use unix::{SocketFile, listen_unix};
+
+/// See [`tidewater_device::BlockDevice::poll_standbys`]. The owner's own write runs beside each exchange.
+fn poll_standbys() -> bool {
+    let has_line = tidewater_mirror::poll_lines();
+    if has_line {
+        tidewater_volume::storage::poll_ring();
+    }
+    has_line
+}

@@ -193,6 +193,10 @@ impl BlockDevice for Device {
         }
     }
 
+    fn poll_standbys(&self) -> bool {
+        super::poll_standbys()
+    }
+
     fn probe_client(&self, send: impl FnOnce()) {
         if let Self::Serving { export, .. } = self {
             export.probe_client(send);

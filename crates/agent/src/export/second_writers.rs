@@ -463,6 +463,10 @@ impl BlockDevice for Queue {
         self.device.note_goodbye();
     }
 
+    fn poll_standbys(&self) -> bool {
+        super::poll_standbys()
+    }
+
     fn probe_client(&self, send: impl FnOnce()) {
         self.device.probe_client(send);
     }
