@@ -49,3 +49,14 @@ They were timed together. Commits into the holes of a new disk of 2 TiB went fro
 
 - **The map of holes** marks an empty 127 MiB with one look and one write, where that took 24 system calls.
 - **A lone disk's first log** has room for two seconds of the commits that have started it. One of 128 KiB was settled and lengthened three times in its first second.
+
+## Three more tries
+
+These are medians, with the worst run in brackets, on twelve cores of a busy machine. Runs of one build differ there by up to a quarter.
+
+| change | pattern | without it | with it | kept |
+| --- | --- | --- | --- | --- |
+| The NBD server drives the exchange with a sync standby, and polls for 600 µs, as the one for vhost-user does | commits over NBD, of four runs | 1,113 (1,034) | 1,240 (1,236) | yes, for 0.27 of a core more |
+| The standby makes its periodic sync before it buffers the next frame, and not after | 1 MiB, in two sittings of three runs | 1,101 (1,015); 1,279 (1,214) | 1,448 (1,046); 1,277 (1,200) | no |
+| Large writes are copied 64 KiB at a time, which this C library does faster | 1 MiB with no replica | 4,423 (4,156) | 4,910 (4,903) | no, since a real guest's segments are that small anyway |
+| The same | 1 MiB, in those two sittings | 1,448; 1,277 | 1,334; 1,357 | |

@@ -1,6 +1,6 @@
 # A template's snapshot had no bound on its memory
 
-Date: 2027-01-05. Finding: exports 13. Status: fixed.
+Date: 2027-01-05. Finding: exports 13. Status: open, and bounded.
 
 ## How it showed
 
@@ -39,3 +39,12 @@ With a single arena the story failed by 6 MiB. Smaller steps for the index and f
 A count of every live allocation, by its size, shows where it goes. From the first to the last third of the load, what was in use grew by 2.6 MiB, and the allocator's free space by 2 MiB.
 The buffers of single pages rose from 6 to 11.5 MiB as the saving began, because a slower guest has more writes staged, and then stood still. Of a heap of 47 MiB, 27 were free.
 The likely cause is that each such page is allocated with an alignment of 4 KiB, which leaves a gap as large beside it. To cut them from slabs, as the larger buffers are (`device/buffer.rs`), has not been tried.
+
+## With slabs
+
+Single pages now come from slabs, and an agent frees those that it has not used for 2 s (`device/pages.rs`). The story then passed in five runs of six, and failed in the other by 6 MiB for each GiB.
+So it stays listed, and seldom shows.
+
+The rest does not grow in step with the writes. With a template of 4.5 GiB the agent had 55, 60, 62 and 63 MiB in the four quarters of the load. The mappings of the process show where: the slabs and the huge pages stand still, and
+each new helper thread that saves old blocks takes another arena of the allocator, which then keeps about 2 MiB. There are at most 16 arenas. Trimming their tops at 256 KiB changed little.
+Saving on one thread for each disk would end that, and has not been tried.

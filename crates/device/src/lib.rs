@@ -262,12 +262,3 @@ impl From<std::io::Error> for Error {
 pub fn xxh3(seed: u64, data: &[u8]) -> u64 {
     twox_hash::XxHash3_64::oneshot_with_seed(seed, data)
 }
-
-/// EXPERIMENT
-pub fn off(switch: char) -> bool {
-    static NAME: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
-        let path = std::env::current_exe().unwrap();
-        path.file_name().unwrap().to_string_lossy().strip_prefix("tw-").unwrap_or("").to_owned()
-    });
-    NAME.contains(switch)
-}

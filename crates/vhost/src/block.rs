@@ -134,7 +134,7 @@ pub(crate) fn command(
         },
         VIRTIO_BLK_T_OUT => {
             let mut data = tidewater_device::Buffer::new(in_bytes as usize);
-            if data.len() > 65536 && tidewater_device::off('C') { for (i, part) in data.chunks_mut(65536).enumerate() { read(HEADER_BYTES + i as u64 * 65536, part)?; } } else { read(HEADER_BYTES, &mut data)?; }
+            read(HEADER_BYTES, &mut data)?;
             Request::Write {
                 offset: offset_of(sector)?,
                 data: data.freeze(),

@@ -202,7 +202,7 @@ where
                 break;
             }
         }
-        let has_standby = !tidewater_device::off('N') && self.device.poll_standbys();
+        let has_standby = self.device.poll_standbys();
         self.polling.allow_for_round_trips(has_standby);
         progressed |= has_standby && self.collect(context);
         self.device.probe_client(|| self.probe_for_write(context));

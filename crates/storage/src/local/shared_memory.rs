@@ -277,8 +277,7 @@ impl Mapping for MappedFile {
     fn write(&self, data: &[u8], offset: u64) {
         let target = self.address(offset, data.len());
         // SAFETY: the bytes are mapped, and no reference to them exists, because reads go through the file.
-        let step = if data.len() > 65536 && tidewater_device::off('C') { 65536 } else { usize::MAX };
-        for (i, part) in data.chunks(step).enumerate() { unsafe { std::hint::black_box(target.add(i * step)).copy_from_nonoverlapping(part.as_ptr(), part.len()) }; }
+        unsafe { target.copy_from_nonoverlapping(data.as_ptr(), data.len()) };
     }
 
     fn publish(&self, word: u64, offset: u64) {

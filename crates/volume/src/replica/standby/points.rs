@@ -108,11 +108,6 @@ impl Replica {
                     if is_new_point || log.has_unsealed_writes() || log.is_catching_up() =>
                 {
                     durably |= log.is_catching_up();
-                    // The earlier frames have been written behind by now, which this one's would not be.
-                    if through.is_some() && !durably && log.is_sync_due() && !tidewater_device::off('S') {
-                        log.sync_points()?;
-                        self.note_durable(log);
-                    }
                     seal_in(log)?;
                 }
                 StagingArea::Empty if is_new_point => seal_in(self.log(inner)?)?,
@@ -121,7 +116,7 @@ impl Replica {
             self.points.lock().newest = Some(point);
             if let StagingArea::Log(log) = &mut inner.area {
                 self.points.lock().unsynced = log.unsynced_point();
-                if durably || ((through.is_none() || tidewater_device::off('S')) && log.is_sync_due()) {
+                if durably || log.is_sync_due() {
                     log.sync_points()?;
                     self.note_durable(log);
                 }
