@@ -1,12 +1,18 @@
-//! Has owners compare the standbys that queued promotions go to. `moves::comparison` makes the decisions.
+//! Has owners compare the standbys that queued promotions go to, and those that a rollout will need next.
+//! `moves::comparison` and `rollout::audits` make the decisions.
+//!
+//! Invariant: a move is admitted only by a comparison that began after its order, and ended within [`FINDING_LIFETIME`].
+//! Suppose that a rollout queues a promotion whose standby is being audited ahead. The move takes that audit over, ended or not.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use tidewater_cluster::Cluster;
 use tidewater_cluster::store::RegistryUpdate;
-use tidewater_ownership::{DiskId, HostName, MoveId};
-use tidewater_policy::moves::comparison;
-use tokio::time::Instant;
+use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName, MoveId};
+use tidewater_policy::moves::comparison::{self, Finding};
+use tidewater_policy::rollout::audits::{self, Foreseen};
+use tokio::time::{Instant, timeout};
 
 use crate::controller::Controller;
 use crate::host_tasks::{HostTaskHandle, HostTaskState, TASKS_PER_HOST_MAX};
@@ -16,13 +22,19 @@ const COMPARISONS_PER_OWNER_MAX: usize = TASKS_PER_HOST_MAX / 4;
 /// A comparison that has failed is tried again after a delay, which doubles between these two judgements.
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(8);
+/// An owner repeats an audit that is an hour old at its handoff. This leaves a move a quarter of that to get there.
+const FINDING_LIFETIME: Duration = Duration::from_mins(45);
+/// How often the next hosts of rollouts are looked at. It is a judgement.
+const FORESIGHT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The comparison for one queued promotion.
+/// The comparison of one standby.
 struct Comparison<'a> {
     disk: DiskId,
     owner: HostName,
-    /// The present try. It is kept until its finding has been stored.
+    standby: CopyLocation,
     task: Option<HostTaskHandle<'a>>,
+    /// What the last try has shown, and when.
+    finding: Option<(Finding, Instant)>,
     next_try: Instant,
     retry_delay: Duration,
     /// Why the last try has shown nothing.
@@ -31,22 +43,31 @@ struct Comparison<'a> {
 
 struct Comparer<'a> {
     controller: &'a Controller,
-    comparisons: HashMap<MoveId, Comparison<'a>>,
+    of_moves: HashMap<MoveId, Comparison<'a>>,
+    ahead: HashMap<Foreseen, Comparison<'a>>,
 }
 
 /// Runs for as long as this controller leads.
 pub(crate) async fn run(controller: &Controller) {
     let mut comparer = Comparer {
         controller,
-        comparisons: HashMap::new(),
+        of_moves: HashMap::new(),
+        ahead: HashMap::new(),
     };
-    // A queued promotion has a deadline on the agenda, so there is a round at least in each of its ticks.
     let mut changes = controller.reconciled.subscribe();
-    while changes.changed().await.is_ok() {
-        let due = comparer.follow_promotions();
+    let mut foresight_due = Instant::now();
+    while !matches!(
+        timeout(FORESIGHT_INTERVAL, changes.changed()).await,
+        Ok(Err(_))
+    ) {
+        let is_foresight_due = Instant::now() >= foresight_due;
+        let (due, foreseen) = comparer.follow(is_foresight_due);
         let updates = comparer.collect_findings();
-        comparer.start(&due);
+        comparer.start(&due, &foreseen);
         comparer.publish_failures();
+        if is_foresight_due {
+            foresight_due = Instant::now() + FORESIGHT_INTERVAL;
+        }
         if !updates.is_empty()
             && let Err(error) = controller.commit_all(updates, "comparison").await
         {
@@ -55,80 +76,134 @@ pub(crate) async fn run(controller: &Controller) {
     }
 }
 
-impl Comparer<'_> {
-    /// Keeps one comparison for each promotion that awaits one. Returns those whose owners serve, by rank.
-    fn follow_promotions(&mut self) -> Vec<MoveId> {
-        let mut former = std::mem::take(&mut self.comparisons);
-        let mut due = Vec::new();
+impl<'a> Comparison<'a> {
+    fn new(record: &DiskRecord, standby: &CopyLocation) -> Self {
+        Self {
+            disk: record.id,
+            owner: record.owner.host.clone(),
+            standby: standby.clone(),
+            task: None,
+            finding: None,
+            next_try: Instant::now(),
+            retry_delay: RETRY_DELAY_MIN,
+            failure: None,
+        }
+    }
+
+    /// Takes the result of the present try, if that has ended. The state's lock must not be held.
+    fn collect(&mut self, controller: &Controller) {
+        self.finding
+            .take_if(|(_, at)| at.elapsed() > FINDING_LIFETIME);
+        let Some(task) = &self.task else { return };
+        let result = match controller.read(|cluster| task.state(cluster)) {
+            HostTaskState::Running => return,
+            HostTaskState::Forgotten => Err("the registry has restarted".to_owned()),
+            HostTaskState::Done(result) => comparison::finding(&self.standby, result),
+        };
+        self.task = None;
+        match result {
+            Ok(finding) => (self.finding, self.failure) = (Some((finding, Instant::now())), None),
+            Err(why) => self.fail(why),
+        }
+    }
+
+    fn fail(&mut self, why: String) {
+        self.failure = Some(why);
+        self.next_try = Instant::now() + self.retry_delay;
+        self.retry_delay = (self.retry_delay * 2).min(RETRY_DELAY_MAX);
+    }
+
+    /// Begins a try if one is due, and its owner has room. `running` counts each owner's tries.
+    fn start(&mut self, controller: &'a Controller, running: &mut HashMap<HostName, usize>) {
+        if self.task.is_none() && self.finding.is_none() && self.next_try <= Instant::now() {
+            let count = running.entry(self.owner.clone()).or_default();
+            if *count < COMPARISONS_PER_OWNER_MAX {
+                *count += 1;
+                let task = controller.read(|it| comparison::task(it, self.disk, false));
+                self.task = HostTaskHandle::new(controller, &self.owner, task);
+            }
+        }
+    }
+}
+
+impl<'a> Comparer<'a> {
+    /// Keeps one comparison for each promotion that awaits one, and if it `looks_ahead`, for each that is foreseen.
+    /// Returns those of both kinds that may start, the most urgent first.
+    fn follow(&mut self, looks_ahead: bool) -> (Vec<MoveId>, Vec<Foreseen>) {
+        let mut former = std::mem::take(&mut self.of_moves);
+        let mut former_ahead = HashMap::new();
+        let (mut due, mut foreseen) = (Vec::new(), Vec::new());
         self.controller.read(|cluster| {
             for (record, _) in cluster.streaming_moves() {
                 let Some(job) = comparison::awaiting(cluster, record) else {
                     continue;
                 };
-                let known = former.remove(&job.id).unwrap_or_else(|| Comparison {
-                    disk: record.id,
-                    owner: record.owner.host.clone(),
-                    task: None,
-                    next_try: Instant::now(),
-                    retry_delay: RETRY_DELAY_MIN,
-                    failure: None,
-                });
-                self.comparisons.insert(job.id, known);
+                let known = (former.remove(&job.id))
+                    .or_else(|| self.ahead.remove(&Foreseen::of_move(cluster, record, job)?))
+                    .unwrap_or_else(|| Comparison::new(record, &job.to));
+                self.of_moves.insert(job.id, known);
                 due.extend(cluster.is_serving(record).then_some((job.rank, job.id)));
+            }
+            if looks_ahead {
+                former_ahead = std::mem::take(&mut self.ahead);
+                foreseen = audits::foreseen(cluster);
+                let ahead = foreseen.iter().filter_map(|it| {
+                    let known = (former_ahead.remove(it)).or_else(|| new_ahead(cluster, it))?;
+                    Some((it.clone(), known))
+                });
+                self.ahead.extend(ahead);
             }
         });
         // Withdrawing a task takes the state's lock, so the others are dropped only here.
-        drop(former);
-        due.sort_by_key(|(rank, _)| *rank);
-        due.into_iter().map(|(_, id)| id).collect()
-    }
-
-    /// Returns the updates that store what has been found, and ends the tries that have failed.
-    fn collect_findings(&mut self) -> Vec<RegistryUpdate> {
-        let mut updates = Vec::new();
-        for (id, known) in &mut self.comparisons {
-            let Some(task) = &known.task else { continue };
-            let failure = self.controller.read(|cluster| {
-                let record = cluster.catalog.disks.get(&known.disk)?;
-                let job = comparison::awaiting(cluster, record).filter(|job| job.id == *id)?;
-                let finding = match task.state(cluster) {
-                    HostTaskState::Running => return None,
-                    HostTaskState::Forgotten => Err("the registry has restarted".to_owned()),
-                    HostTaskState::Done(result) => comparison::finding(job, result),
-                };
-                let store = |it| updates.extend(comparison::conclude(cluster, record, job, it));
-                finding.map(store).err()
-            });
-            if failure.is_some() {
-                (known.task, known.failure) = (None, failure);
-                known.next_try = Instant::now() + known.retry_delay;
-                known.retry_delay = (known.retry_delay * 2).min(RETRY_DELAY_MAX);
+        drop((former, former_ahead));
+        for known in self.ahead.values_mut().filter(|_| looks_ahead) {
+            known.collect(self.controller);
+            // Its owner reports the difference, which may have been repaired by the time of a move.
+            if (known.finding.take_if(|(it, _)| *it == Finding::Different)).is_some() {
+                known.fail("the two differ".to_owned());
             }
         }
-        updates
+        due.sort_by_key(|(rank, _)| *rank);
+        (due.into_iter().map(|(_, id)| id).collect(), foreseen)
     }
 
-    /// Starts the comparisons among `due` that are not running, as far as their owners have room.
-    fn start(&mut self, due: &[MoveId]) {
-        let mut running = HashMap::<_, usize>::new();
-        for known in self.comparisons.values().filter(|it| it.task.is_some()) {
+    /// Returns the updates that store what has been found for moves.
+    fn collect_findings(&mut self) -> Vec<RegistryUpdate> {
+        let updates = self.of_moves.iter_mut().filter_map(|(id, known)| {
+            known.collect(self.controller);
+            let (finding, _) = known.finding?;
+            self.controller.read(|cluster| {
+                let record = cluster.catalog.disks.get(&known.disk)?;
+                let job = comparison::awaiting(cluster, record).filter(|job| job.id == *id)?;
+                comparison::conclude(cluster, record, job, finding)
+            })
+        });
+        updates.collect()
+    }
+
+    /// Starts the comparisons that are not running. None is made ahead on a host that a move is waiting for.
+    fn start(&mut self, due: &[MoveId], foreseen: &[Foreseen]) {
+        let mut running = HashMap::new();
+        let ahead = self.ahead.values().filter(|_| !foreseen.is_empty());
+        for known in (self.of_moves.values().chain(ahead)).filter(|it| it.task.is_some()) {
             *running.entry(known.owner.clone()).or_default() += 1;
         }
         for id in due {
-            let known = (self.comparisons.get_mut(id)).expect("each has a comparison");
-            if known.task.is_none() && known.next_try <= Instant::now() {
-                let count = running.entry(known.owner.clone()).or_default();
-                if *count < COMPARISONS_PER_OWNER_MAX {
-                    *count += 1;
-                    let task = (self.controller).read(|it| comparison::task(it, known.disk, false));
-                    known.task = HostTaskHandle::new(self.controller, &known.owner, task);
-                }
+            let known = (self.of_moves.get_mut(id)).expect("each has a comparison");
+            known.start(self.controller, &mut running);
+        }
+        let awaited = self.of_moves.values().filter(|it| it.task.is_some());
+        let awaited: HashSet<_> = awaited.map(|it| &it.standby.host).collect();
+        for key in foreseen {
+            let known = self.ahead.get_mut(key);
+            if let Some(known) = known.filter(|it| !awaited.contains(&it.standby.host)) {
+                known.start(self.controller, &mut running);
             }
         }
     }
 
     fn publish_failures(&self) {
-        let failures = self.comparisons.values().filter_map(|known| {
+        let failures = self.of_moves.values().filter_map(|known| {
             let why = known.failure.as_ref()?;
             let reason = format!("the last comparison with its standby failed, because {why}");
             Some((known.disk, reason))
@@ -138,4 +213,9 @@ impl Comparer<'_> {
             (self.controller.state.write().fleet.obstacles).failed_comparisons = failures;
         }
     }
+}
+
+fn new_ahead<'a>(cluster: &Cluster, foreseen: &Foreseen) -> Option<Comparison<'a>> {
+    let record = cluster.catalog.disks.get(&foreseen.disk)?;
+    Some(Comparison::new(record, &record.standby.as_ref()?.location))
 }

@@ -1,10 +1,15 @@
 //! No move hands a disk to its standby before the two have been compared.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use tidewater_api::agent::Verified;
 use tidewater_api::*;
+use tidewater_ownership::HostName;
 
 use crate::cluster::{Cluster, move_to, name, until};
 use crate::evacuations::{evacuation_until, of};
+use crate::rollouts::{host_in, start};
 
 on_both_registries! {
     an_evacuation_copies_a_disk_whose_standby_differs,
@@ -12,6 +17,9 @@ on_both_registries! {
     a_promotion_stays_queued_until_a_comparison_ends_under_some_leader,
     an_owners_bad_sector_does_not_hold_up_a_promotion,
     a_queued_promotion_gives_up_without_its_standby,
+    a_rollout_audits_the_next_hosts_standbys_ahead,
+    an_audit_made_ahead_does_not_outlast_a_restart_of_its_standby,
+    an_audit_made_ahead_admits_no_other_orders_move,
 }
 
 /// Has each comparison that `host` makes find a block that differs.
@@ -130,4 +138,79 @@ async fn a_queued_promotion_gives_up_without_its_standby(cluster: Cluster) {
     assert_eq!(job.state, MoveState::Queued);
     let failed = cluster.move_until(job.id, MoveState::Failed).await;
     assert!(failed.error.unwrap().contains("without contact"));
+}
+
+/// Has a rollout hold one of ash and aspen, and audit the standby of the other's disk. Every later audit fails. Returns
+/// the rollout, the host that it holds and that disk, which has the name of its owner.
+async fn audit_ahead(cluster: &Cluster) -> (String, HostName, &'static str) {
+    let (hosts, is_failing) = (["ash", "aspen"], Arc::new(AtomicBool::new(false)));
+    let passed = hosts.map(|_| Arc::new(AtomicBool::new(false)));
+    for (host, passed) in hosts.into_iter().zip(passed.clone()) {
+        cluster.create(host, host).await;
+        cluster.protect(host, Some("birch"), true).await;
+        let is_failing = Arc::clone(&is_failing);
+        cluster.agents[host].script(move |report| {
+            for (_, result) in &mut report.host_tasks {
+                match is_failing.load(SeqCst) {
+                    true => *result = Err("it is audited again".to_owned()),
+                    false => passed.store(true, SeqCst),
+                }
+            }
+        });
+    }
+    let options = RolloutOptions {
+        keep_standbys: true,
+        max_out: 1,
+        canary: 0,
+        expect_reboot: false,
+        patch_seconds: Some(60.0),
+        ..RolloutOptions::default()
+    };
+    let id = start(cluster, &hosts, options).await;
+    let first = host_in(cluster, &id, RolloutHostState::Ready).await.name;
+    let next = usize::from(first.as_str() == hosts[0]);
+    let has_no_task = || (cluster.agents[hosts[next]].state.lock().orders.host_tasks).is_empty();
+    until(async || (passed[next].load(SeqCst) && has_no_task()).then_some(())).await;
+    is_failing.store(true, SeqCst);
+    (id, first, hosts[next])
+}
+
+async fn finish(cluster: &Cluster, id: &str, host: &HostName) {
+    let take = TakeHost {
+        worker: "test".into(),
+        from: None,
+    };
+    cluster.client.take_host(id, host, &take).await.unwrap();
+    let finish = FinishHost::default();
+    cluster.client.finish_host(id, host, &finish).await.unwrap();
+}
+
+/// Waits until `host` has been asked for another audit, and has kept its disk.
+async fn expect_another_audit(cluster: &Cluster, host: &str) {
+    let is_asked = || !(cluster.agents[host].state.lock().orders.host_tasks).is_empty();
+    let is_queued = async || cluster.record(host).await.queued_promotion().is_some();
+    until(async || (is_queued().await && is_asked()).then_some(())).await;
+    assert_eq!(cluster.record(host).await.owner.host.as_str(), host);
+}
+
+async fn a_rollout_audits_the_next_hosts_standbys_ahead(cluster: Cluster) {
+    let (id, first, next) = audit_ahead(&cluster).await;
+    finish(&cluster, &id, &first).await;
+    (cluster.disk_until(next, |it| it.owner.as_str() == "birch")).await;
+}
+
+async fn an_audit_made_ahead_does_not_outlast_a_restart_of_its_standby(cluster: Cluster) {
+    let (id, first, next) = audit_ahead(&cluster).await;
+    let standby = cluster.record(next).await.standby.unwrap().location.copy;
+    (cluster.agents["birch"].edit(standby, |it| it.open_id += 1)).await;
+    let is_asked = || !(cluster.agents[next].state.lock().orders.host_tasks).is_empty();
+    until(async || is_asked().then_some(())).await;
+    finish(&cluster, &id, &first).await;
+    expect_another_audit(&cluster, next).await;
+}
+
+async fn an_audit_made_ahead_admits_no_other_orders_move(cluster: Cluster) {
+    let (_, _, next) = audit_ahead(&cluster).await;
+    (cluster.client.start_move(&move_to(next, "birch")).await).unwrap();
+    expect_another_audit(&cluster, next).await;
 }

@@ -10,7 +10,7 @@ use tidewater_api::EvacuationState;
 use tidewater_api::agent::{HostTask, Verified};
 use tidewater_cluster::Cluster;
 use tidewater_cluster::store::{Intent, RegistryUpdate, Versioned};
-use tidewater_ownership::{Change, Difference, DiskId, DiskRecord, HostName, Move};
+use tidewater_ownership::{Change, CopyLocation, Difference, DiskId, DiskRecord, HostName, Move};
 use tidewater_version::Version;
 
 use crate::disks::revise_within;
@@ -62,14 +62,17 @@ pub fn task(cluster: &Cluster, disk: DiskId, is_hurried: bool) -> HostTask {
     }
 }
 
-/// What the owner's `result` shows about the destination of `job`, or else why it shows nothing.
-pub fn finding(job: &Move, result: Result<Verified, String>) -> Result<Finding, String> {
+/// What the owner's `result` shows about `standby`, or else why it shows nothing.
+pub fn finding(
+    standby: &CopyLocation,
+    result: Result<Verified, String>,
+) -> Result<Finding, String> {
     let compared = match result {
         // The standby then has the only copy of those blocks, and is the better owner.
         Err(why) if why.contains(Verified::ONLY_UNREADABLE) => return Ok(Finding::Sound),
         result => result?.compared,
     };
-    match compared.iter().find(|it| it.copy == job.to.copy) {
+    match compared.iter().find(|it| it.copy == standby.copy) {
         Some(standby) if standby.bytes_different == 0 => Ok(Finding::Sound),
         Some(_) => Ok(Finding::Different),
         None => Err("the owner has left it out".to_owned()),

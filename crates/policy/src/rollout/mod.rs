@@ -6,7 +6,7 @@
 //!   its result.
 //! - `input` is what the scheduler is told, and its choices of destinations are stored as `puts`.
 //! - `migrations` finds the VMs that the operator's own command is to migrate.
-//! - `standbys` excuses the standbys that stay on a host through its reboot.
+//! - `standbys` excuses the standbys that stay on a host through its reboot, and `audits` has the next ones checked ahead.
 //! - `stops` keeps a rollout that has stopped from running again because the registry has gone back.
 //! - `strays` returns the disks that the scheduler has no home for.
 //! - `view` and `alerts` show a rollout, with its `outlook`.
@@ -14,6 +14,7 @@
 //! No controller runs a patch, or knows what it is. A host is only *handed out*, to whoever asks for it.
 
 mod alerts;
+pub mod audits;
 mod facts;
 pub mod input;
 mod machine;
