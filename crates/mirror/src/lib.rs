@@ -40,6 +40,7 @@ pub use protocol::lane::{LaneId, Placeholder};
 pub use protocol::message::{Content, CutoverMessage, Frame, Message, ReceiverHello, Reply, Span};
 pub use protocol::wire;
 pub use receiver::driver::{HandoffTarget, ReceivedCutover, receive};
+pub use receiver::early::EarlyComparison;
 pub use receiver::inbound::{Inbound, Step};
 pub use receiver::lanes::{IncomingLane, LaneTable};
 pub use receiver::order::{Clearance, Order};

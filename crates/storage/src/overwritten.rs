@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
+use tidewater_bitmap::RangeSet;
 
 use super::{Directory, FileTime, is_media_error, is_out_of_space};
 
@@ -26,8 +27,12 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Debug)]
 pub struct Overwritten {
     directory: Arc<dyn Directory>,
-    /// Held while the files are written or deleted.
-    changing: Mutex<()>,
+    /// Shared while the files are written, and held alone while they are deleted.
+    changing: RwLock<()>,
+    /// Held while blocks are made durable and are listed. It is taken after `changing`.
+    listing: Mutex<()>,
+    /// The bytes that have been added, until they are durable and listed. This lock is never held over I/O.
+    unlisted: Mutex<RangeSet>,
     /// The space that the files take. It is zero only if there are none.
     bytes: AtomicU64,
 }
@@ -41,7 +46,9 @@ impl Overwritten {
     pub fn open(directory: &Arc<dyn Directory>) -> Arc<Self> {
         let this = Arc::new(Self {
             directory: Arc::clone(directory),
-            changing: Mutex::default(),
+            changing: RwLock::default(),
+            listing: Mutex::default(),
+            unlisted: Mutex::default(),
             bytes: 0.into(),
         });
         this.measure();
@@ -52,13 +59,37 @@ impl Overwritten {
         this
     }
 
-    /// Runs `write`, which adds at most `bytes` to the files, unless the drive has no room to spare.
-    pub fn add(&self, bytes: u64, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let _changing = self.changing.lock();
+    /// Runs `write`, which adds at most `bytes` to the files and returns which, unless the drive has no room to spare.
+    /// Several threads may do that at once.
+    pub fn add(&self, bytes: u64, write: impl FnOnce() -> io::Result<RangeSet>) -> io::Result<()> {
+        let _changing = self.changing.read();
         if self.is_short_of(bytes) {
             return Ok(());
         }
-        let written = write();
+        self.account(write().map(|added| self.unlisted.lock().extend(added.iter())))
+    }
+
+    /// Has `list` make the added bytes durable, if there are any and that `is_due` for them.
+    pub fn list_if(
+        &self,
+        is_due: impl Fn(&RangeSet) -> bool,
+        list: impl FnOnce(&RangeSet) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let due = || Some(self.unlisted.lock()).filter(|it| !it.is_empty() && is_due(it));
+        if due().is_none() {
+            return Ok(());
+        }
+        let (_changing, _listing) = (self.changing.read(), self.listing.lock());
+        let Some(added) = due().map(|it| it.clone()) else {
+            return Ok(());
+        };
+        self.account(list(&added))?;
+        let unlisted = &mut *self.unlisted.lock();
+        added.iter().for_each(|bytes| unlisted.remove(bytes));
+        Ok(())
+    }
+
+    fn account(&self, written: io::Result<()>) -> io::Result<()> {
         self.measure();
         match written {
             // A bad sector in these files would otherwise fail every later stream.
@@ -86,9 +117,10 @@ impl Overwritten {
         if !is_due() {
             return;
         }
-        let Some(_changing) = self.changing.try_lock_for(LOCK_TIMEOUT) else {
+        let Some(_changing) = self.changing.try_write_for(LOCK_TIMEOUT) else {
             return;
         };
+        *self.unlisted.lock() = RangeSet::new();
         // The list goes first, because it would describe missing blocks as zeroes.
         let remove = |name: &&str| match self.directory.remove(Path::new(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

@@ -38,7 +38,12 @@ fn kept_zeroes_take_no_space() {
 fn overwritten_blocks_stay_until_they_expire_or_their_space_is_needed() {
     let folder = tempfile::tempdir().unwrap();
     let (volume, reserve) = replica(folder.path());
-    let keep = || (volume.replica().keep_overwritten(&[BlockRange::single(0)])).unwrap();
+    let keep = || {
+        let (replica, block) = (volume.replica(), BlockRange::single(0));
+        let (offset, data) = (0, replica.read(0..4096).unwrap());
+        replica.keep_overwritten(&[block], &[]).unwrap();
+        replica.apply(WriteOp::Data { offset, data }).unwrap();
+    };
     let exist = || OVERWRITTEN_FILES.map(|name| folder.path().join(name).exists());
     keep();
     reserve.reclaim();

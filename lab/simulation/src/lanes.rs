@@ -1,11 +1,11 @@
 //! The connections of one stream. Its own connection keeps its order, and frames on its lanes arrive at any
-//! time. The real [`Order`] decides which of those are written ahead of their turn.
+//! time. The real [`Order`] decides which frames are written or compared ahead of their turn.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use tidewater_mirror::{Clearance, Frame, Item, Message, Order};
+use tidewater_mirror::{Clearance, EarlyComparison, Frame, Inbound, Item, Message, Order};
 use tidewater_volume::{CopyQueue, Volume};
 
 use crate::random::any;
@@ -25,20 +25,24 @@ pub(crate) struct Lanes {
     applied: usize,
     on_lanes: BTreeMap<usize, Frame>,
     clearances: BTreeMap<usize, Clearance>,
+    comparisons: BTreeMap<usize, EarlyComparison>,
 }
 
 impl Lanes {
-    pub(crate) fn new(replica: &Arc<Volume>) -> Self {
+    pub(crate) fn new(replica: &Arc<Volume>, inbound: &mut Inbound) -> Self {
+        let order = Order::default();
+        inbound.follow(&order);
         Self {
             replica: Arc::clone(replica),
             percent: any(&[0, 50, 90]),
-            order: Order::default(),
+            order,
             frames: VecDeque::new(),
             next: 0,
             arrived: 0,
             applied: 0,
             on_lanes: BTreeMap::new(),
             clearances: BTreeMap::new(),
+            comparisons: BTreeMap::new(),
         }
     }
 
@@ -70,6 +74,7 @@ impl Lanes {
         self.order.applied(self.next - self.applied);
         self.applied = self.next;
         self.read_ahead(any(&[1, 4, usize::MAX]));
+        self.compare_early()?;
         let cleared = (self.clearances.keys()).filter(|number| self.on_lanes.contains_key(number));
         let is_awaited = self.clearances.contains_key(&self.next);
         let chosen = fastrand::choice(cleared.copied().collect::<Vec<_>>());
@@ -83,6 +88,19 @@ impl Lanes {
         let frame = (frame.message, frame.payload.concat().into());
         clearance.write(&self.replica, frame, &CopyQueue::default())?;
         Ok(true)
+    }
+
+    /// May compare any one frame that is still waiting for its turn.
+    fn compare_early(&mut self) -> io::Result<()> {
+        self.comparisons = self.comparisons.split_off(&self.next);
+        let chosen = fastrand::choice(Vec::from_iter(self.comparisons.keys().copied()));
+        if let Some((number, early)) = chosen.and_then(|it| self.comparisons.remove_entry(&it)) {
+            let frame = &mut self.frames[number - self.next];
+            let whole = (frame.message.clone(), frame.payload.concat().into());
+            let (message, payload) = early.run(&self.replica, whole, &CopyQueue::default())?;
+            (frame.message, frame.payload) = (message, vec![payload]);
+        }
+        Ok(())
     }
 
     /// Takes the frame whose turn it is, if that is there, no lane has yet to write it, and it `is_wanted`.
@@ -104,6 +122,8 @@ impl Lanes {
     /// Tells `order` of the first `count` frames on the stream's own connection.
     fn read_ahead(&mut self, count: usize) {
         for frame in (self.frames.iter().take(count)).skip(self.arrived - self.next) {
+            let early = self.order.early_comparison(&frame.message, &self.replica);
+            (self.comparisons).extend(early.map(|early| (self.arrived, early)));
             let clearance = self.order.arrive(&frame.message, &self.replica);
             (self.clearances).extend(clearance.map(|clearance| (self.arrived, clearance)));
             self.arrived += 1;

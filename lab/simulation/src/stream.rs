@@ -96,7 +96,8 @@ impl Stream {
         is_standby: bool,
         now: Instant,
     ) -> Result<Self, Error> {
-        let (inbound, hello) = Inbound::open(replica, 0)?;
+        let (mut inbound, hello) = Inbound::open(replica, 0)?;
+        let lanes = Lanes::new(replica, &mut inbound);
         let outbound = Outbound::open(owner, replica.identity().copy, is_standby, &hello, now);
         Ok(Self {
             outbound: outbound?,
@@ -105,7 +106,7 @@ impl Stream {
             unsent: BTreeMap::new(),
             planned: 0,
             sent: 0,
-            lanes: Lanes::new(replica),
+            lanes,
             replies: VecDeque::new(),
             unsaved: None,
             saved_checkpoint: None,

@@ -6,54 +6,135 @@
 
 use std::io;
 
+use bytes::Bytes;
 use tidewater_volume::{
-    BLOCK_BYTES, BlockRange, ByteRange, Replica, Runs, StoredSums, Volume, WriteOp, is_mismatch,
-    is_unreadable, pieces,
+    BLOCK_BYTES, BlockRange, ByteRange, CopyQueue, Replica, Runs, StoredSums, Volume, WriteOp,
+    is_mismatch, is_unreadable, pieces,
 };
 
-use crate::protocol::message::{HASH_BYTES, Key, hashes};
+use crate::protocol::error::ProtocolError;
+use crate::protocol::message::{Content, HASH_BYTES, Key, Span, hashes, take_payload};
 
+/// The most that one frame's hashes can make the receiver read. It is far above any honest frame.
+const COMPARED_BYTES_MAX: u64 = 64 << 20;
 /// How much is read at a time. It bounds the memory that a comparison needs.
 const PIECE_BYTES: u64 = 1 << 20;
+/// A frame holds on to at most this many pieces in which it has found differences. Any others are read again.
+const KEPT_PIECES_MAX: usize = 16;
 /// After this many bad blocks the rest of their piece counts as different unread, because a failing drive can take
 /// seconds over each. It is a judgement.
 const BAD_BLOCKS_MAX: u8 = 4;
 /// Keeps the list of differing blocks well within the size limit of one reply.
 const DIFFERING_RUNS_MAX: usize = 1 << 16;
 
-/// Adds to `differing` the blocks of `bytes` that do not match the sender's hashes.
-pub(crate) fn by_hash(
-    replica: &Replica,
-    key: &Key,
-    bytes: ByteRange,
-    their_hashes: &[u8],
-    differing: &mut Runs,
-) -> io::Result<()> {
-    let mut their_hashes = their_hashes.chunks(HASH_BYTES);
-    for piece in pieces(bytes, PIECE_BYTES) {
-        let ours = match replica.read(piece.clone()) {
-            Err(error) if is_unreadable(&error) => {
-                let mut tries_left = BAD_BLOCKS_MAX;
-                let blocks = pieces(piece.clone(), BLOCK_BYTES);
-                for (block, hash) in blocks.zip(&mut their_hashes) {
-                    match is_block_readable(replica, &piece, &block, &mut tries_left) {
-                        true => by_hash(replica, key, block, hash, differing)?,
-                        false => add(differing, BlockRange::covering(block)),
-                    }
-                }
-                continue;
-            }
-            result => result?,
-        };
-        let blocks = BlockRange::covering(piece).numbers();
-        let pairs = hashes(key, &ours).zip(&mut their_hashes);
-        for (block, (ours, theirs)) in blocks.zip(pairs) {
-            if ours != theirs {
-                add(differing, BlockRange::single(block));
-            }
+/// The comparisons of one frame. The sender may be the damaged one, so the blocks that differ are kept.
+pub(super) struct Comparison<'a> {
+    volume: &'a Volume,
+    key: &'a Key,
+    turns: &'a CopyQueue,
+    repair: Option<u64>,
+    compared_bytes: u64,
+    /// The differing blocks that have yet to be kept, and the others.
+    found: Runs,
+    kept: Runs,
+    /// The pieces that the former were found in, so that they need not be read again.
+    read: Vec<(u64, Bytes)>,
+}
+
+impl<'a> Comparison<'a> {
+    pub(super) fn new(
+        volume: &'a Volume,
+        key: &'a Key,
+        turns: &'a CopyQueue,
+        repair: Option<u64>,
+    ) -> Self {
+        Self {
+            volume,
+            key,
+            turns,
+            repair,
+            compared_bytes: 0,
+            found: Runs::new(),
+            kept: Runs::new(),
+            read: Vec::new(),
         }
     }
-    Ok(())
+
+    /// Compares a `span` of hashes, which are taken from `payload`, or of expected zeroes.
+    pub(super) fn add(&mut self, span: &Span, payload: &mut Bytes) -> io::Result<()> {
+        span.expect_within(self.volume.size_bytes())?;
+        let bytes = span.bytes.clone();
+        if span.content == Content::ExpectZeroes {
+            let mut found = std::mem::take(&mut self.found);
+            with_zeroes(self.volume, bytes, &mut found, |it| self.keep_runs(it))?;
+            self.found = found;
+            return Ok(());
+        }
+        let length = bytes.end - bytes.start;
+        self.compared_bytes += length;
+        if self.compared_bytes > COMPARED_BYTES_MAX || !bytes.start.is_multiple_of(BLOCK_BYTES) {
+            return Err(ProtocolError::InvalidComparison.into());
+        }
+        let theirs = take_payload(payload, length.div_ceil(BLOCK_BYTES) * HASH_BYTES as u64)?;
+        self.add_hashes(bytes, &theirs)
+    }
+
+    /// Keeps the blocks that have differed so far.
+    pub(super) fn keep(&mut self) -> io::Result<()> {
+        let mut found = std::mem::take(&mut self.found);
+        self.keep_runs(&mut found)
+    }
+
+    /// Keeps the blocks that differ, and returns them.
+    pub(super) fn finish(mut self) -> io::Result<Runs> {
+        self.keep()?;
+        if !self.kept.is_empty() {
+            self.volume.unreadable().recheck(self.volume.image());
+        }
+        Ok(self.kept)
+    }
+
+    fn keep_runs(&mut self, found: &mut Runs) -> io::Result<()> {
+        let (replica, read) = (self.volume.replica(), std::mem::take(&mut self.read));
+        match self.repair {
+            Some(id) => replica.keep_replaced(id, found)?,
+            None => replica.keep_overwritten(found, &read)?,
+        }
+        (found.drain(..)).for_each(|run| add(&mut self.kept, run));
+        Ok(())
+    }
+
+    /// Finds the blocks of `bytes` that do not match the sender's hashes.
+    fn add_hashes(&mut self, bytes: ByteRange, their_hashes: &[u8]) -> io::Result<()> {
+        let (replica, mut their_hashes) = (self.volume.replica(), their_hashes.chunks(HASH_BYTES));
+        for piece in pieces(bytes, PIECE_BYTES) {
+            let ours = match replica.read_in_turn(piece.clone(), self.turns) {
+                Err(error) if is_unreadable(&error) => {
+                    let mut tries_left = BAD_BLOCKS_MAX;
+                    let blocks = pieces(piece.clone(), BLOCK_BYTES);
+                    for (block, hash) in blocks.zip(&mut their_hashes) {
+                        match is_block_readable(replica, &piece, &block, &mut tries_left) {
+                            true => self.add_hashes(block, hash)?,
+                            false => add(&mut self.found, BlockRange::covering(block)),
+                        }
+                    }
+                    continue;
+                }
+                result => result?,
+            };
+            let blocks = BlockRange::covering(piece.clone()).numbers();
+            let pairs = hashes(self.key, &ours).zip(&mut their_hashes);
+            let mut differs = false;
+            for (block, _) in blocks.zip(pairs).filter(|(_, (one, other))| one != other) {
+                add(&mut self.found, BlockRange::single(block));
+                differs = true;
+            }
+            if differs && self.read.len() < KEPT_PIECES_MAX {
+                self.read.push((piece.start, ours));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Returns the runs among `spans` whose stored checksums are not known to have their digests. They must be in order.
@@ -79,7 +160,7 @@ pub(crate) fn by_sums(replica: &Replica, spans: &[(ByteRange, u64)]) -> io::Resu
 
 /// Adds to `differing` the blocks of `bytes` that are not zeroes. `drain` must empty that list. It is called before
 /// the list is full, when its last run could come to span the holes of the whole disk.
-pub(crate) fn with_zeroes(
+fn with_zeroes(
     volume: &Volume,
     bytes: ByteRange,
     differing: &mut Runs,
@@ -147,7 +228,7 @@ fn is_block_readable(
 
 /// Appends `run`. Once the list is full, its last run grows to cover the new one. That reports
 /// equal blocks as different, which only costs the time to send them.
-pub(super) fn add(runs: &mut Runs, run: BlockRange) {
+fn add(runs: &mut Runs, run: BlockRange) {
     let is_full = runs.len() >= DIFFERING_RUNS_MAX;
     match runs.last_mut() {
         Some(last) if last.end == run.start || is_full => {

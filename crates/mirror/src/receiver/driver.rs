@@ -21,7 +21,7 @@ use tidewater_volume::{
     Buffer, Checkpoint, CopyQueue, Inspection, Runs, StandbyGroup, Volume, crash, unblock,
 };
 use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
-use tokio::sync::{Mutex, Notify, mpsc, watch};
+use tokio::sync::{Mutex, Notify, RwLock, mpsc, watch};
 
 use crate::pacing::awake::Awake;
 use crate::pacing::cpu::CpuShare;
@@ -148,8 +148,10 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         inspection: watch::Sender::new(None),
     };
     let (arrive, arrivals) = mpsc::unbounded_channel();
+    let comparing = Arc::<RwLock<()>>::default();
     let intake = Intake {
         volume,
+        comparing: &comparing,
         table: lanes,
         lanes: &receiver.lanes,
         order: &receiver.order,
@@ -173,6 +175,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
     drop(receiver.ordered_work.lock().await);
     drop(receiver.background_work.lock().await);
     drop(receiver.writing_behind.lock().await);
+    drop(comparing.write().await);
     receiver.lanes.writes_ended().await;
     if let Err(error) = &result {
         let failure_reply = receiver.reply(Reply::Failed(error.to_string()));
@@ -225,6 +228,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         let open = move |_: &Volume| Inbound::open(&volume, bytes_received);
         let (mut inbound, hello) = self.run_holding(&self.ordered_work, open).await?;
         inbound.share_drive(CopyQueue::new(&target.drive().queue));
+        inbound.follow(&self.order.borrow());
         let hello = match hello.is_heir {
             true => Reply::HelloOfHeir(hello),
             false => Reply::Hello(hello),
@@ -381,6 +385,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     /// Waits for the next frame. The sender is told that this end is busy, unless it is a lane's
     /// connection that is holding the frame up.
     async fn wait_for_frame(&self, mut pending: PendingArrival) -> io::Result<Arrival> {
+        if pending.is_being_compared() {
+            return self.while_busy(pending).await?;
+        }
         let mut silence = Duration::ZERO;
         while silence < SILENCE_TIMEOUT {
             match tokio::time::timeout(BUSY_INTERVAL, &mut pending).await {

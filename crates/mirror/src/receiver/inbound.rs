@@ -1,27 +1,22 @@
 //! Checks the frames of one stream, and applies them to a replica.
 
 use std::io;
-use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_ownership::{BACKUPS_MAX, CopyId, Epoch, UNIT_DISKS_MAX};
 use tidewater_volume::{
-    BLOCK_BYTES, COUNT_MAX, Checkpoint, CopyQueue, Inspection, PackedBlocks, ReceivedAhead,
-    ResumeState, Runs, Volume, WriteOp, block_count, crash,
+    COUNT_MAX, Checkpoint, CopyQueue, Inspection, PackedBlocks, ReceivedAhead, ResumeState, Runs,
+    Volume, WriteOp, block_count, crash,
 };
 
 use crate::protocol::compression::decompress_frame;
 use crate::protocol::error::ProtocolError;
-use crate::protocol::message::{
-    Content, CutoverMessage, HASH_BYTES, Key, Message, ReceiverHello, Reply, Span, take_payload,
-};
-use crate::receiver::compare;
+use crate::protocol::message::{Content, CutoverMessage, Key, Message, ReceiverHello, Reply, Span};
+use crate::receiver::compare::{self, Comparison};
+use crate::receiver::early::Findings;
+use crate::receiver::order::Order;
 
-/// The most that one frame's hashes can make the receiver read. It is far above any honest frame.
-const COMPARED_BYTES_MAX: u64 = 64 << 20;
-/// How many frames of hashes are compared at once. The value is a judgement.
-const COMPARING_THREADS_MAX: usize = 8;
 /// The most backlogs that a cutover message may carry, since each costs a bitmap. An honest sender
 /// has one for each backup, and seven more at most: for a standby, its replacement, the source's successor
 /// and four retired copies.
@@ -72,6 +67,7 @@ pub struct Inbound {
     /// Whether the last recovery point was a [`Message::Tail`].
     has_tail: bool,
     ahead: ReceivedAhead,
+    findings: Findings,
 }
 
 /// Writes from one or more frames, which will be given to the drive together.
@@ -130,6 +126,7 @@ impl Inbound {
                 is_catching_up: false,
                 has_tail: false,
                 ahead: ReceivedAhead::default(),
+                findings: Findings::default(),
             },
             hello,
         ))
@@ -138,6 +135,11 @@ impl Inbound {
     /// Makes the stream's writes to the image take turns on a drive that is shared.
     pub(crate) fn share_drive(&mut self, turns: CopyQueue) {
         self.turns = turns;
+    }
+
+    /// Lets `order` have frames compared ahead of their turn. What is applied here is then only the rest of such a frame.
+    pub fn follow(&mut self, order: &Order) {
+        self.findings = order.findings.clone();
     }
 
     /// Returns whether every [`Step::Save`] must have finished before `message` is applied.
@@ -235,60 +237,18 @@ impl Inbound {
     /// by one, but with many writes in flight. Returns the differing blocks for each frame.
     pub fn apply_blocks(&mut self, frames: Vec<(Vec<Span>, Bytes)>) -> io::Result<Vec<Runs>> {
         let (_, key) = self.start.ok_or(ProtocolError::NotStarted)?;
-        self.frames += frames.len() as u64;
-        let decompress = |(spans, payload)| decompress_frame(spans, payload);
-        let frames: Vec<_> = frames
-            .into_iter()
-            .map(decompress)
-            .collect::<Result<_, _>>()?;
-        let only_compares = |(spans, _): &(Vec<Span>, Bytes)| {
-            !spans.is_empty() && spans.iter().all(|span| span.content == Content::Hashes)
-        };
-        let mut pending = PendingWrites::default();
-        let mut differing = Vec::new();
-        let groups = frames.chunk_by(|one, next| only_compares(one) && only_compares(next));
-        for group in groups.flat_map(|group| group.chunks(COMPARING_THREADS_MAX)) {
-            if let [(spans, payload)] = group {
-                differing.push(self.apply_spans(
-                    spans,
-                    payload.clone(),
-                    &key,
-                    None,
-                    &mut pending,
-                )?);
-            } else {
-                pending.write(self)?;
-                differing.extend(self.compare_together(group, &key)?);
-            }
+        let numbers = self.frames..self.frames + frames.len() as u64;
+        self.frames = numbers.end;
+        let (mut pending, mut differing) = (PendingWrites::default(), Vec::new());
+        for (number, (spans, payload)) in numbers.zip(frames) {
+            let (spans, payload) = decompress_frame(spans, payload)?;
+            // What is left of a frame that was compared early has only writes.
+            let mut found = self.findings.take(number);
+            found.extend(self.apply_spans(&spans, payload, &key, None, &mut pending)?);
+            differing.push(found);
         }
         pending.write(self)?;
         Ok(differing)
-    }
-
-    /// Compares each frame on a thread of its own. One thread cannot read and hash as fast as a
-    /// link carries data.
-    fn compare_together(&self, frames: &[(Vec<Span>, Bytes)], key: &Key) -> io::Result<Vec<Runs>> {
-        std::thread::scope(|scope| {
-            let threads = frames.iter().map(|(spans, payload)| {
-                let compare = || {
-                    self.apply_spans(
-                        spans,
-                        payload.clone(),
-                        key,
-                        None,
-                        &mut PendingWrites::default(),
-                    )
-                };
-                std::thread::Builder::new()
-                    .name("compare".into())
-                    .spawn_scoped(scope, compare)
-            });
-            let threads = threads.collect::<io::Result<Vec<_>>>()?;
-            threads
-                .into_iter()
-                .map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
-                .collect()
-        })
     }
 
     /// Applies the next frame, and returns what is left for the caller to do.
@@ -473,7 +433,7 @@ impl Inbound {
     }
 
     /// Applies one frame, and returns the blocks that differ. Its last writes may stay in
-    /// `pending`. The sender may be the damaged one, so those blocks are kept before anything overwrites them.
+    /// `pending`. Those blocks are kept before anything overwrites them.
     fn apply_spans(
         &self,
         spans: &[Span],
@@ -482,18 +442,6 @@ impl Inbound {
         repair: Option<u64>,
         pending: &mut PendingWrites,
     ) -> io::Result<Runs> {
-        let replica = self.volume.replica();
-        let mut differing = Runs::new();
-        let mut compared_bytes = 0;
-        let mut found = Runs::new();
-        let mut keep = |found: &mut Runs| {
-            match repair {
-                Some(id) => replica.keep_replaced(id, found)?,
-                None => replica.keep_overwritten(found)?,
-            }
-            (found.drain(..)).for_each(|run| compare::add(&mut differing, run));
-            io::Result::Ok(())
-        };
         if spans.iter().any(Span::compares) {
             self.volume.image().check_length()?;
         }
@@ -504,39 +452,17 @@ impl Inbound {
             pending.write(self)?;
             return self.compare_sums(spans);
         }
+        let mut comparison = Comparison::new(&self.volume, key, &self.turns, repair);
         for span in spans {
             span.expect_within(self.volume.size_bytes())?;
             if let Some(write) = span.take_write(&mut payload)? {
-                keep(&mut found)?;
+                comparison.keep()?;
                 pending.push(write, self)?;
-                continue;
-            }
-            pending.write(self)?;
-            let Span { bytes, content } = span;
-            let (offset, length) = (bytes.start, bytes.end - bytes.start);
-            match content {
-                Content::Data | Content::Zeroes | Content::Compressed(_) | Content::Zstd(_) => {
-                    unreachable!("the caller has decompressed the writes")
-                }
-                Content::Sums(_) => unreachable!("such a frame was dealt with above"),
-                Content::Hashes => {
-                    compared_bytes += length;
-                    if compared_bytes > COMPARED_BYTES_MAX || !offset.is_multiple_of(BLOCK_BYTES) {
-                        return Err(ProtocolError::InvalidComparison.into());
-                    }
-                    let hash_bytes = length.div_ceil(BLOCK_BYTES) * HASH_BYTES as u64;
-                    let theirs = take_payload(&mut payload, hash_bytes)?;
-                    compare::by_hash(replica, key, bytes.clone(), &theirs, &mut found)?;
-                }
-                Content::ExpectZeroes => {
-                    compare::with_zeroes(&self.volume, bytes.clone(), &mut found, &mut keep)?
-                }
+            } else {
+                pending.write(self)?;
+                comparison.add(span, &mut payload)?;
             }
         }
-        keep(&mut found)?;
-        if !differing.is_empty() {
-            self.volume.unreadable().recheck(self.volume.image());
-        }
-        Ok(differing)
+        comparison.finish()
     }
 }

@@ -12,17 +12,19 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidewater_volume::Volume;
+use tidewater_volume::{CopyQueue, Volume, unblock};
 use tokio::io::{AsyncRead, BufReader};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
+use crate::pacing::drive_share::DriveShare;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::lane::StreamId;
 use crate::protocol::message::Message;
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader};
 use crate::receiver::decompressor::{Arrival, Decompressor};
 use crate::receiver::driver::HandoffTarget;
+use crate::receiver::early::EarlyComparison;
 use crate::receiver::lanes::{LaneResult, LaneTable, Lanes};
 use crate::receiver::order::Order;
 
@@ -45,12 +47,18 @@ enum Source {
     /// The frame, or the error that ended the reading.
     Ready(Option<io::Result<Arrival>>),
     Decompressing(JoinHandle<io::Result<Arrival>>),
+    /// Dropping it cancels a comparison that has not begun.
+    Comparing(oneshot::Receiver<io::Result<Arrival>>),
     OnLane(LaneResult),
 }
 
 impl PendingArrival {
     pub(super) fn is_on_lane(&self) -> bool {
         matches!(self.source, Source::OnLane(_))
+    }
+
+    pub(super) fn is_being_compared(&self) -> bool {
+        matches!(self.source, Source::Comparing(_))
     }
 }
 
@@ -61,6 +69,9 @@ impl Future for PendingArrival {
         match &mut self.source {
             Source::Ready(arrival) => Poll::Ready(arrival.take().expect("it is awaited once")),
             Source::Decompressing(job) => job.poll_unpin(context).map(|result| result?),
+            Source::Comparing(job) => {
+                (job.poll_unpin(context)).map(|it| it.map_err(io::Error::other)?)
+            }
             Source::OnLane(result) => (result.poll_unpin(context))
                 .map(|result| result.or(Err(ProtocolError::MissingFromLane))?),
         }
@@ -69,7 +80,9 @@ impl Future for PendingArrival {
 
 /// What the reading of one stream needs.
 pub(super) struct Intake<'a> {
-    pub volume: &'a Volume,
+    pub volume: &'a Arc<Volume>,
+    /// Each comparison on a helper holds this for reading.
+    pub comparing: &'a Arc<RwLock<()>>,
     pub table: &'a LaneTable,
     pub lanes: &'a Lanes,
     pub order: &'a RefCell<Order>,
@@ -126,6 +139,7 @@ impl Intake<'_> {
             {
                 drive.rest().await;
             }
+            let early = self.order.borrow().early_comparison(&message, self.volume);
             let clearance = self.order.borrow_mut().arrive(&message, self.volume);
             let mut held_bytes = frames.bytes_read() - bytes_before;
             let mut payload_bytes = payload.len() as u64;
@@ -138,7 +152,10 @@ impl Intake<'_> {
                 (message, _) if Decompressor::is_needed_for(&message) => {
                     Source::Decompressing(self.decompressor.start((message, payload)).await)
                 }
-                (message, _) => Source::Ready(Some(Ok((message, payload)))),
+                (message, _) => match early {
+                    Some(early) => self.compare(early, (message, payload), &drive),
+                    None => Source::Ready(Some(Ok((message, payload)))),
+                },
             };
             let pause = (payload_bytes > 0).then(|| target.pause_after(payload_bytes));
             let units = held_bytes.div_ceil(UNIT_BYTES).min(UNITS_MAX as u64);
@@ -150,6 +167,28 @@ impl Intake<'_> {
             }
             number += 1;
         }
+    }
+
+    /// Starts to compare `frame` on one of the threads that `drive` has for reading its replicas.
+    fn compare(&self, early: EarlyComparison, frame: Arrival, drive: &Arc<DriveShare>) -> Source {
+        let (volume, drive) = (Arc::clone(self.volume), Arc::clone(drive));
+        let comparing = Arc::clone(self.comparing);
+        let (mut result, pending) = oneshot::channel();
+        tokio::spawn(async move {
+            let turn = async { (drive.await_inspector().await, comparing.read_owned().await) };
+            let held = tokio::select! {
+                biased;
+                () = result.closed() => return,
+                held = turn => held,
+            };
+            let turns = CopyQueue::new(&drive.queue);
+            let compare = move || {
+                let _held = held;
+                result.send(early.run(&volume, frame, &turns)).ok();
+            };
+            unblock(compare).await;
+        });
+        Source::Comparing(pending)
     }
 
     fn queue(&self, source: Source, _room: Option<OwnedSemaphorePermit>) {

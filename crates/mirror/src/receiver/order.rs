@@ -1,4 +1,4 @@
-//! Decides which frames a lane may write by itself, ahead of their turn.
+//! Decides which frames may be written by a lane, or compared by a helper, ahead of their turn.
 //!
 //! The image must end up as if every frame had been applied in the stream's order, and whatever looks at
 //! the image must find every earlier frame there. The second holds because the stream's own thread
@@ -22,7 +22,8 @@ use tidewater_volume::{ByteRange, CopyQueue, Volume};
 
 use crate::protocol::compression::decompress_frame;
 use crate::protocol::error::ProtocolError;
-use crate::protocol::message::{Message, Span};
+use crate::protocol::message::{Key, Message, Span};
+use crate::receiver::early::{EarlyComparison, Findings, begins_with_comparisons};
 
 /// Follows the frames of one stream that have arrived, and have not yet had their turn.
 #[derive(Debug, Default)]
@@ -31,6 +32,10 @@ pub struct Order {
     unapplied: VecDeque<Option<Vec<ByteRange>>>,
     /// The highest position that has been announced.
     reached: Option<Position>,
+    /// How many frames have arrived.
+    frames: u64,
+    key: Option<Key>,
+    pub(super) findings: Findings,
 }
 
 /// Permission to write one frame at any time before its turn.
@@ -43,9 +48,29 @@ pub struct Clearance {
 }
 
 impl Order {
+    /// Returns the permission to compare `message` early, if it may be. It must be the next to [arrive](Self::arrive).
+    pub fn early_comparison(&self, message: &Message, volume: &Volume) -> Option<EarlyComparison> {
+        let Message::Blocks(spans) = message else {
+            return None;
+        };
+        if !begins_with_comparisons(spans) || volume.replica().point().is_some() {
+            return None;
+        }
+        self.clear(&Vec::from_iter(spans.iter().map(|it| it.bytes.clone())))?;
+        Some(EarlyComparison {
+            frame: self.frames,
+            key: self.key?,
+            findings: self.findings.clone(),
+        })
+    }
+
     /// Takes in the next message on the stream's own connection. If that is a placeholder whose frame
     /// may be written to `volume` ahead of its turn, this returns the permission.
     pub fn arrive(&mut self, message: &Message, volume: &Volume) -> Option<Clearance> {
+        self.frames += 1;
+        if let Message::Start { key, .. } = message {
+            self.key.get_or_insert(*key);
+        }
         let touched = match message {
             _ if volume.replica().point().is_some() => None,
             Message::OnLane(placeholder) => placeholder.writes().map(Vec::from),

@@ -44,7 +44,7 @@ use crate::log::{DataSum, Hashing};
 use crate::patience::Patience;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 pub(super) use crate::storage::expect_room;
-use crate::storage::{Directory, Overwritten, Place};
+use crate::storage::{Access, Directory, Overwritten, Place, block_on};
 use crate::units::{BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
@@ -95,6 +95,8 @@ pub struct Replica {
     /// Whether [`unproven::UNPROVEN_FILE`] exists.
     is_unproven: AtomicBool,
     overwritten: Arc<Overwritten>,
+    /// Held while a file of kept blocks is created or made longer.
+    shaping_kept_files: Mutex<()>,
     read_count: AtomicU64,
     /// The latest one, which outlasts its stream.
     inspection: Mutex<Option<Arc<Inspection>>>,
@@ -221,6 +223,7 @@ impl Replica {
             has_stored_tail: directory.open(Path::new(TAIL_FILE))?.is_some().into(),
             is_unproven: unproven.is_some().into(),
             overwritten: Overwritten::open(directory),
+            shaping_kept_files: Mutex::default(),
             read_count: 0.into(),
             inspection: Mutex::default(),
         };
@@ -376,6 +379,7 @@ impl Replica {
     /// turn, because a guest may be waiting for them.
     pub fn apply_in_turns(&self, writes: Vec<WriteOp>, turns: &CopyQueue) -> io::Result<()> {
         let bytes = writes.iter().map(WriteOp::cost_bytes).sum();
+        self.sync_overwritten_for(&writes)?;
         let lost = self.admit_marks(&writes)?;
         // No crash may leave a mark unlisted. But the list forgets a block that it finds sound before the mark has landed.
         self.image.note_lost(&lost);
@@ -454,6 +458,15 @@ impl Replica {
         self.or_start_over(0, read)?
     }
 
+    /// Like [`Replica::read`], on a drive that is shared.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
+    pub fn read_in_turn(&self, bytes: ByteRange, turns: &CopyQueue) -> io::Result<Bytes> {
+        // A standby's read may first have to fold, which says nothing of how quick the drive is.
+        let turn = || block_on(turns.turn(Access::Read, bytes.end - bytes.start));
+        let _turn = self.point().is_none().then(turn);
+        self.read(bytes)
+    }
+
     /// Returns how many calls of [`Replica::read`] have begun.
     pub fn read_count(&self) -> u64 {
         self.read_count.load(SeqCst)
@@ -504,6 +517,7 @@ impl Replica {
         crash::point("checkpoint-before-sync");
         if self.point().is_none() {
             self.expect_no_damage()?;
+            self.sync_overwritten_if(|_| true)?;
             self.sync_filled(checkpoint)?;
             crash::point("checkpoint-after-sync");
             return self.state.update(store);

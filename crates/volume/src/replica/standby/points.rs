@@ -67,6 +67,7 @@ impl Replica {
     ) -> io::Result<()> {
         self.wait_for_folding()?;
         if self.point().is_none() {
+            self.sync_overwritten_if(|_| true)?;
             self.end_fill_log()?;
         }
         let mut is_spill_damaged = false;

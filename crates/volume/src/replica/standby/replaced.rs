@@ -10,21 +10,33 @@
 //!
 //! Tidewater never reads these files, and deletes them only together with the copy. All other comparisons share one
 //! such pair, the [`OVERWRITTEN_FILES`], which last only as a stale copy does.
+//!
+//! Invariant: a kept block is durable before the image's is overwritten, and before a checkpoint or a recovery point covers its
+//! comparison. Suppose that a first pass finds that block 7 differs, and the power fails before either. The next stream goes on
+//! from the last checkpoint, so it compares block 7 again. A sync for each frame took most of a return's time (`journal/audits.md`).
 
 use std::fmt::Write;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use tidewater_bitmap::RangeSet;
+
 use super::Replica;
 use crate::storage::{File, OVERWRITTEN_FILES, sync_and_evict};
-use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, Runs, in_memory, pieces};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, Runs, in_memory, pieces, within};
 use crate::write_op::WriteOp;
 
 /// How much is read at a time, which bounds the memory that a repair needs.
 const PIECE_BYTES: u64 = 1 << 20;
-/// Overwritten blocks are given room and synced this much at a time. The value is a judgement.
+/// Overwritten blocks are given room this much at a time. The value is a judgement.
 const GROUP_BYTES: u64 = 8 << 20;
+/// At most about this much of them waits for a sync, which bounds the page cache that they take and the time of that sync.
+const UNSYNCED_BYTES_MAX: u64 = 32 << 20;
+
+/// Data that a comparison has read already, by its offset in the disk. It is in order.
+type ReadData = [(u64, Bytes)];
 
 impl Replica {
     /// Durably copies `blocks` to the files of the repair `id`. A block that the device cannot read is
@@ -35,14 +47,13 @@ impl Replica {
         }
         self.image.history().doubt_snapshots()?;
         let (data, list) = (format!("replaced-{id}.raw"), format!("replaced-{id}.txt"));
-        self.keep([&data, &list], blocks, |bytes| {
-            super::expect_room(&*self.directory, bytes)
-        })
+        let expect_room = |bytes| super::expect_room(&*self.directory, bytes);
+        self.list([&data, &list], &self.copy(&data, blocks, &[], expect_room)?)
     }
 
-    /// Like [`Replica::keep_replaced`], for blocks that may differ only because a guest has written them.
-    /// They go to the [`OVERWRITTEN_FILES`], as far as the drive has room to spare.
-    pub fn keep_overwritten(&self, blocks: &[BlockRange]) -> io::Result<()> {
+    /// Like [`Replica::keep_replaced`], for blocks that may differ only because a guest has written them. They go to the
+    /// [`OVERWRITTEN_FILES`], as far as the drive has room to spare. Several threads may keep different blocks at once.
+    pub fn keep_overwritten(&self, blocks: &[BlockRange], read: &ReadData) -> io::Result<()> {
         let piece_blocks = PIECE_BYTES / BLOCK_BYTES;
         let mut rest = (blocks.iter().flat_map(|run| run.pieces(piece_blocks))).peekable();
         while rest.peek().is_some() {
@@ -51,64 +62,96 @@ impl Replica {
                 bytes += run.len_bytes();
                 group.push(run);
             }
-            let write = || self.keep(OVERWRITTEN_FILES, &group, |_| Ok(()));
+            let write = || self.copy(OVERWRITTEN_FILES[0], &group, read, |_| Ok(()));
             self.overwritten.add(bytes, write)?;
+            // A standby's staged writes reach its image by other ways than a stream's.
+            self.sync_overwritten_if(|kept| {
+                self.point().is_some() || kept.count() >= UNSYNCED_BYTES_MAX
+            })?;
         }
         Ok(())
     }
 
-    fn keep(
+    /// Makes the kept blocks durable, if `writes` are about to overwrite any of them.
+    pub(super) fn sync_overwritten_for(&self, writes: &[WriteOp]) -> io::Result<()> {
+        self.sync_overwritten_if(|kept| {
+            (writes.iter()).any(|it| kept.overlapping(it.bytes()).next().is_some())
+        })
+    }
+
+    pub(super) fn sync_overwritten_if(&self, is_due: impl Fn(&RangeSet) -> bool) -> io::Result<()> {
+        (self.overwritten).list_if(is_due, |kept| self.list(OVERWRITTEN_FILES, kept))
+    }
+
+    /// Copies `blocks` to the file `name`, and returns the bytes that could be read.
+    fn copy(
         &self,
-        [data, list]: [&str; 2],
+        name: &str,
         blocks: &[BlockRange],
+        read: &ReadData,
         expect_room: impl Fn(u64) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let data = self.open_or_create(data)?;
-        let mut lines = String::new();
-        let ranges = blocks
-            .iter()
-            .map(|run| run.to_bytes(self.image.size_bytes()));
+    ) -> io::Result<RangeSet> {
+        let (file, mut copied) = (self.open_or_create(name)?, RangeSet::new());
+        let ranges = (blocks.iter()).map(|run| run.to_bytes(self.image.size_bytes()));
+        let end = ranges.clone().map(|it| it.end).max().unwrap_or(0);
+        let shaping = self.shaping_kept_files.lock();
+        if file.length()? < end {
+            file.set_length(end)?;
+        }
+        drop(shaping);
+        let mut copy = |bytes: ByteRange| {
+            let data = match find(read, &bytes).map_or_else(|| self.read(bytes.clone()), Ok) {
+                Err(error) if is_unreadable(&error) => return Ok(false),
+                data => data?,
+            };
+            write_sparsely(&*file, bytes.start, &data)?;
+            copied.insert(bytes);
+            io::Result::Ok(true)
+        };
         for piece in ranges.flat_map(|bytes| pieces(bytes, PIECE_BYTES)) {
             expect_room(piece.end - piece.start)?;
-            if !self.copy_to(&*data, piece.clone(), &mut lines)? {
-                for block in pieces(piece, BLOCK_BYTES) {
-                    self.copy_to(&*data, block, &mut lines)?;
-                }
+            if !copy(piece.clone())? {
+                pieces(piece, BLOCK_BYTES).try_for_each(|block| copy(block).map(drop))?;
             }
         }
-        sync_and_evict(&*data)?;
+        Ok(copied)
+    }
+
+    /// Makes the file `data` durable, and then adds what it has `kept` to its `list`.
+    fn list(&self, [data, list]: [&str; 2], kept: &RangeSet) -> io::Result<()> {
+        let mut lines = String::new();
+        for ByteRange { start, end } in kept.iter().flat_map(|it| pieces(it, PIECE_BYTES)) {
+            writeln!(lines, "{start} {}", end - start).expect("a string takes any text");
+        }
+        sync_and_evict(&*self.open_or_create(data)?)?;
         let list = self.open_or_create(list)?;
         list.write_at(&[lines.as_bytes()], list.length()?)?;
         list.sync()?;
         self.directory.sync()
     }
 
-    /// Copies `bytes` to `file`, and adds their line to `lines`. Returns false if they cannot be read.
-    fn copy_to(&self, file: &dyn File, bytes: ByteRange, lines: &mut String) -> io::Result<bool> {
-        let data = match self.read(bytes.clone()) {
-            Err(error) if is_unreadable(&error) => return Ok(false),
-            read => read?,
-        };
-        if file.length()? < bytes.end {
-            file.set_length(bytes.end)?;
-        }
-        for part in WriteOp::sparse(bytes.start, &data) {
-            let ByteRange { start, end } = part.bytes();
-            // Zeroes take no space, unless they replace what was kept earlier.
-            if !part.payload().is_empty() || file.seek_data(start)?.is_some_and(|at| at < end) {
-                let within = in_memory(start - bytes.start)..in_memory(end - bytes.start);
-                file.write_at(&[&data[within]], start)?;
-            }
-        }
-        let length = bytes.end - bytes.start;
-        writeln!(lines, "{} {length}", bytes.start).expect("a string takes any text");
-        Ok(true)
-    }
-
     fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let name = Path::new(name);
+        let (name, _shaping) = (Path::new(name), self.shaping_kept_files.lock());
         (self.directory.open(name)?).map_or_else(|| self.directory.create(name), Ok)
     }
+}
+
+fn find(read: &ReadData, bytes: &ByteRange) -> Option<Bytes> {
+    let (offset, data) = read[..read.partition_point(|it| it.0 <= bytes.start)].last()?;
+    let is_inside = *offset <= bytes.start && bytes.end <= offset + data.len() as u64;
+    is_inside.then(|| data.slice(within(bytes, *offset)))
+}
+
+/// Zeroes take no space, unless they replace what was kept earlier.
+fn write_sparsely(file: &dyn File, offset: u64, data: &Bytes) -> io::Result<()> {
+    for part in WriteOp::sparse(offset, data) {
+        let ByteRange { start, end } = part.bytes();
+        if !part.payload().is_empty() || file.seek_data(start)?.is_some_and(|at| at < end) {
+            let within = in_memory(start - offset)..in_memory(end - offset);
+            file.write_at(&[&data[within]], start)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether `error` says that the device or the file system cannot produce some blocks.
