@@ -15,6 +15,7 @@ use tidewater_volume::{
     ByteRange, Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
 };
 
+use crate::protocol::block_hashes::hashes;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::lane::Placeholder;
 
@@ -391,12 +392,4 @@ impl From<Blocks> for Frame {
             payload,
         }
     }
-}
-
-/// Returns the hash of each block of `data`.
-pub(crate) fn hashes(key: &Key, data: &[u8]) -> impl Iterator<Item = [u8; HASH_BYTES]> {
-    data.chunks(4096).map(|block| {
-        let hash = blake3::keyed_hash(key, block);
-        *hash.as_bytes().first_chunk().expect("BLAKE3 has 32 bytes")
-    })
 }

@@ -4,6 +4,7 @@
 //! [`compression`] shrinks copied blocks. Nothing here depends on the sender or the receiver.
 
 mod as_json;
+pub(crate) mod block_hashes;
 pub(crate) mod compression;
 pub(crate) mod error;
 pub(crate) mod lane;

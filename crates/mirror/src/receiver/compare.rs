@@ -12,8 +12,9 @@ use tidewater_volume::{
     is_mismatch, is_unreadable, pieces,
 };
 
+use crate::protocol::block_hashes::hashes;
 use crate::protocol::error::ProtocolError;
-use crate::protocol::message::{Content, HASH_BYTES, Key, Span, hashes, take_payload};
+use crate::protocol::message::{Content, HASH_BYTES, Key, Span, take_payload};
 
 /// The most that one frame's hashes can make the receiver read. It is far above any honest frame.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;

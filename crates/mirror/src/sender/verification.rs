@@ -21,7 +21,8 @@ use tidewater_volume::{
     crash,
 };
 
-use crate::protocol::message::{Blocks, HASH_BYTES, Key, hashes};
+use crate::protocol::block_hashes::hashes;
+use crate::protocol::message::{Blocks, HASH_BYTES, Key};
 use crate::sender::audit::{Audit, AwaitedInspection};
 
 /// The blocks of data in one step, which make 1 MiB. The peer applies nothing else while it reads
