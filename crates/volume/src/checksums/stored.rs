@@ -140,6 +140,28 @@ impl Checksums {
         stored.map(|part| part.start).or(unproven)
     }
 
+    /// Returns the first of `blocks` that may have another checksum than that of zeroes. This does no I/O.
+    pub(crate) fn first_unblank(&self, blocks: BlockRange) -> Option<u64> {
+        let blocks = Some(blocks).filter(|it| !it.is_empty())?;
+        Some(self.state.lock().sums.first_unblank(blocks)?.start)
+    }
+
+    /// Returns those of `blocks` whose checksums say that they are not zeroes.
+    pub(crate) async fn with_data_in(&self, blocks: BlockRange) -> io::Result<BlockSet> {
+        let (sums, is_data) = (self.look_up(blocks).await?, |it: &u32| {
+            ![0, UNKNOWN].contains(it)
+        });
+        let (mut found, mut start) = (BlockSet::default(), blocks.start);
+        for run in sums.chunk_by(|one, next| is_data(one) == is_data(next)) {
+            let end = start + run.len() as u64;
+            if is_data(&run[0]) {
+                found.insert(BlockRange::new(start, end));
+            }
+            start = end;
+        }
+        Ok(found)
+    }
+
     /// Reads `blocks`, drops `turn`, and returns those that their checksums do not vouch for. Nothing is judged, since a
     /// block may be written meanwhile. One that has no checksum is left to whoever looks at the [`StoredSums`].
     pub(crate) async fn doubtful_in<T>(&self, blocks: BlockRange, turn: T) -> io::Result<BlockSet> {

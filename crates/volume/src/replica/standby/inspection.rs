@@ -12,7 +12,7 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::Replica;
-use crate::checksums::StoredSums;
+use crate::checksums::{Checksums, StoredSums};
 use crate::drive_queue::CopyQueue;
 use crate::image::Image;
 use crate::storage::{Access, block_on};
@@ -20,8 +20,10 @@ use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, Runs, block_count};
 
 /// How many reads one thread has open. The drive's queue holds back those that it has no room for.
 const READ_DEPTH: usize = 32;
-/// This many reads count as one large request, however small they are. A slice of a sparse image then takes no longer.
-const SMALL_READS_PER_REQUEST: u64 = 8;
+/// A slice of a sparse image is longer by as much as that has holes, but at most this many times.
+const SPREAD_MAX: u64 = 8;
+/// A read goes on across a hole of up to this many blocks, which costs less than another request.
+const GAP_BLOCKS_MAX: u64 = 8;
 /// Keeps the list well within one reply. Its last run grows to cover any more.
 const DOUBTFUL_RUNS_MAX: usize = 4096;
 
@@ -29,7 +31,9 @@ const DOUBTFUL_RUNS_MAX: usize = 4096;
 #[derive(Debug)]
 pub struct Inspection {
     image: Arc<Image>,
-    /// Held while the next extents are looked for.
+    /// The image's size over that of its data, within [`SPREAD_MAX`].
+    spread: u64,
+    /// Held while the start of the next slice is looked for.
     cursor: Mutex<Cursor>,
     /// This lock is never held over I/O.
     findings: Mutex<Findings>,
@@ -41,8 +45,16 @@ pub struct Inspection {
 struct Cursor {
     /// The blocks that no thread has taken.
     rest: BlockRange,
-    /// The end of the extent of data with which they begin, if that is known. Finding it again can be slow.
-    data_end: u64,
+    /// The last extent of data that was found. Finding its end again can be slow.
+    data: BlockRange,
+}
+
+/// What follows the blocks of a slice that are holes by both the file and the checksums.
+#[derive(Debug)]
+struct Part {
+    blocks: BlockRange,
+    /// There is no data in it before this extent, which may reach past it at either end.
+    first_data: BlockRange,
 }
 
 #[derive(Debug)]
@@ -57,7 +69,11 @@ impl Inspection {
         let rest = BlockRange::covering(0..image.size_bytes());
         Self {
             image: Arc::clone(image),
-            cursor: Mutex::new(Cursor { rest, data_end: 0 }),
+            spread: (image.size_bytes() / image.allocated_bytes().max(1)).clamp(1, SPREAD_MAX),
+            cursor: Mutex::new(Cursor {
+                rest,
+                data: BlockRange::default(),
+            }),
             findings: Mutex::new(Findings {
                 blocks_left: rest.len(),
                 doubtful: BlockSet::default(),
@@ -68,26 +84,13 @@ impl Inspection {
 
     /// Reads the next slice, which takes about as long as `requests` of the drive's largest. Returns false if no
     /// block was left to take. What cannot be read is doubtful. It blocks.
-    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     pub fn read_slice(&self, requests: u64, turns: &CopyQueue) -> bool {
-        let (slice, reads) = self.take_slice(requests, turns.request_bytes(Access::Read));
+        let request_blocks = turns.request_bytes(Access::Read) / BLOCK_BYTES;
         let sums = self.image.checksums().filter(|it| it.is_started());
-        let mut doubtful = BlockSet::default();
-        if let Some((sums, reads)) = sums.zip(reads.ok()) {
-            let read = async |run: BlockRange| {
-                let turn = turns.turn(Access::Read, run.len_bytes()).await;
-                let found = sums.doubtful_in(run, turn).await;
-                let less = |left: u64| Some(left.saturating_sub(run.len_bytes()));
-                self.bytes_left.fetch_update(Relaxed, Relaxed, less).ok();
-                found.unwrap_or_else(|_| BlockSet::from_iter([run]))
-            };
-            let found = stream::iter(reads).map(read).buffer_unordered(READ_DEPTH);
-            for found in block_on(found.collect::<Vec<_>>()) {
-                found.iter().for_each(|run| doubtful.insert(run));
-            }
-        } else {
-            doubtful.insert(slice);
-        }
+        let (slice, found) = self.take_slice(sums, requests, request_blocks);
+        let doubtful = (sums.zip(found))
+            .and_then(|(sums, found)| self.read(sums, &found, request_blocks, turns).ok())
+            .unwrap_or_else(|| BlockSet::from_iter([slice]));
         let findings = &mut *self.findings.lock();
         findings.blocks_left -= slice.len();
         doubtful
@@ -101,35 +104,87 @@ impl Inspection {
         !slice.is_empty()
     }
 
-    /// Returns the next slice, and the reads of its data.
-    fn take_slice(&self, requests: u64, request_bytes: u64) -> (BlockRange, io::Result<Runs>) {
-        let Cursor { rest, data_end } = &mut *self.cursor.lock();
-        let (start, request_blocks) = (rest.start, request_bytes / BLOCK_BYTES);
-        let (mut reads, mut blocks) = (Runs::new(), 0);
-        while !rest.is_empty() && blocks < requests * request_blocks {
-            if rest.start < *data_end {
-                let end = (rest.start + request_blocks).min(*data_end).min(rest.end);
-                reads.push(BlockRange::new(rest.start, end));
-                blocks += (end - rest.start).max(request_blocks / SMALL_READS_PER_REQUEST);
-                rest.start = end;
-                continue;
-            }
-            let mut extents = self.image.data_in(rest.to_bytes(self.image.size_bytes()));
+    /// Returns the next slice, and its part that is worth a look. Without `sums`, or after an error, it has all the rest and no such part.
+    fn take_slice(
+        &self,
+        sums: Option<&Arc<Checksums>>,
+        requests: u64,
+        request_blocks: u64,
+    ) -> (BlockRange, Option<Part>) {
+        let Cursor { rest, data } = &mut *self.cursor.lock();
+        let (all, mut is_known) = (*rest, true);
+        if data.end <= rest.start {
+            let mut extents = (self.image).unchecked_data_in(all.to_bytes(self.image.size_bytes()));
             match extents.next().transpose() {
-                Ok(Some(data)) => {
-                    BlockRange {
-                        start: rest.start,
-                        end: *data_end,
-                    } = BlockRange::covering(data)
+                Ok(next) => {
+                    *data = next.map_or(BlockRange::new(all.end, all.end), BlockRange::covering)
                 }
-                Ok(None) => rest.start = rest.end,
-                Err(error) => {
-                    rest.start = rest.end;
-                    return (BlockRange::new(start, rest.end), Err(error));
-                }
+                Err(_) => is_known = false,
             }
         }
-        (BlockRange::new(start, rest.start), Ok(reads))
+        let Some(sums) = sums.filter(|_| is_known) else {
+            rest.start = rest.end;
+            return (all, None);
+        };
+        let hole = BlockRange::new(all.start, data.start.max(all.start));
+        let start = sums.first_unblank(hole).unwrap_or(hole.end);
+        let is_dense = data.start <= start && start + requests * request_blocks <= data.end;
+        // A drive that has room for few requests must not meet a dense part of a sparse image.
+        let spread = if is_dense || requests == 1 {
+            1
+        } else {
+            self.spread
+        };
+        rest.start = all.end.min(start + spread * requests * request_blocks);
+        let blocks = BlockRange::new(start, rest.start);
+        let part = Part {
+            blocks,
+            first_data: *data,
+        };
+        (BlockRange::new(all.start, rest.start), Some(part))
+    }
+
+    /// Returns the doubtful blocks of `part`.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
+    fn read(
+        &self,
+        sums: &Checksums,
+        part: &Part,
+        request_blocks: u64,
+        turns: &CopyQueue,
+    ) -> io::Result<BlockSet> {
+        if part.blocks.is_empty() {
+            return Ok(BlockSet::default());
+        }
+        // This one read of the table serves all the reads below. Any block that it leaves here has wrongly become a hole.
+        let mut doubtful = block_on(sums.with_data_in(part.blocks))?;
+        let mut extents = Runs::from_iter(part.first_data.overlap(part.blocks));
+        let later = part
+            .first_data
+            .end
+            .clamp(part.blocks.start, part.blocks.end);
+        let later = BlockRange::new(later, part.blocks.end).to_bytes(self.image.size_bytes());
+        for data in self.image.unchecked_data_in(later) {
+            let data = BlockRange::covering(data?);
+            match extents.last_mut() {
+                Some(last) if data.start <= last.end + GAP_BLOCKS_MAX => last.end = data.end,
+                _ => extents.push(data),
+            }
+        }
+        extents.iter().for_each(|run| doubtful.remove(*run));
+        let read = async |run: BlockRange| {
+            let turn = turns.turn(Access::Read, run.len_bytes()).await;
+            let found = sums.doubtful_in(run, turn).await;
+            let less = |left: u64| Some(left.saturating_sub(run.len_bytes()));
+            self.bytes_left.fetch_update(Relaxed, Relaxed, less).ok();
+            found.unwrap_or_else(|_| BlockSet::from_iter([run]))
+        };
+        let reads = extents.iter().flat_map(|run| run.pieces(request_blocks));
+        let found = stream::iter(reads).map(read).buffer_unordered(READ_DEPTH);
+        for found in block_on(found.collect::<Vec<_>>()) {
+            found.iter().for_each(|run| doubtful.insert(run));
+        }
+        Ok(doubtful)
     }
 
     /// Estimates how much data has yet to be read. This never waits for I/O.
