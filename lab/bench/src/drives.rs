@@ -79,6 +79,9 @@ pub(crate) struct Activity {
     pub(crate) written_bytes: u64,
     /// Cache flushes that reached the device. They are nearly free here, but not on a real drive.
     pub(crate) syncs: u64,
+    /// How many reads and writes there were, and for how long the drives had any request, in sum.
+    pub(crate) requests: u64,
+    pub(crate) busy_millis: u64,
 }
 
 impl Drives {
@@ -223,6 +226,8 @@ impl Activity {
             sum.syncs += fields.get(15).context("the kernel counts no flushes")?;
             sum.read_bytes += fields[2] * SECTOR;
             sum.written_bytes += fields[6] * SECTOR;
+            sum.requests += fields[0] + fields[4];
+            sum.busy_millis += fields[9];
         }
         Ok(sum)
     }
@@ -232,6 +237,8 @@ impl Activity {
             read_bytes: self.read_bytes - earlier.read_bytes,
             written_bytes: self.written_bytes - earlier.written_bytes,
             syncs: self.syncs - earlier.syncs,
+            requests: self.requests - earlier.requests,
+            busy_millis: self.busy_millis - earlier.busy_millis,
         }
     }
 }

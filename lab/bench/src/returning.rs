@@ -5,7 +5,7 @@
 use std::{ops::Range, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
-use tidewater_rig::{Builder, Cli, Cluster, Evacuation, MoveState, Role, StandbyState};
+use tidewater_rig::{Builder, Cli, Cluster, Evacuation, Move, MoveState, Role, StandbyState};
 
 use crate::{
     direct,
@@ -24,6 +24,8 @@ const HOME: &str = "home";
 const IMPORTS: &str = "import";
 /// How long guests are measured before a handoff to standbys.
 const BASELINE_SECONDS: f64 = 2.0;
+/// How many guests have their own rates reported.
+const SHOWN_GUESTS: usize = 3;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
@@ -41,6 +43,9 @@ pub(crate) struct Options {
     /// Have the owners keep no record of changes, so that the return compares in full
     #[arg(long, conflicts_with = "leaving")]
     no_record: bool,
+    /// Keep the disks away for this long instead, which suits guests that have no rates
+    #[arg(long, conflicts_with_all = ["leaving", "changed_percent"])]
+    away_seconds: Option<f64>,
 }
 
 /// One run.
@@ -180,14 +185,16 @@ impl Trial<'_> {
         cluster.wait_until_up()?;
         let jobs = self.plan.iter().filter_map(|disk| disk.guest.as_ref());
         let rate: f64 = jobs.filter(|job| job.writes()).map(|job| job.rate()).sum();
-        ensure!(rate > 0.0, "the guests that write must have rates");
-        let away_seconds = self.data_bytes() * options.changed_percent / 100.0 / rate;
+        let changed_bytes = self.data_bytes() * options.changed_percent / 100.0;
+        let away_seconds = options.away_seconds.unwrap_or(changed_bytes / rate);
+        ensure!(away_seconds.is_finite(), "the guests that write must have rates");
         sleep((left + away_seconds - now()).max(0.0));
 
         let before = self.totals()?;
         let order = ["evacuation", "return", &evacuation.id, "--wait"];
         let returned: Evacuation = self.patient().json(&order)?;
         let mut figures = self.finish(&returned, guests, left, &before)?;
+        report_ends(&returned.moves, before.at, &mut figures)?;
         for disk in &self.disks {
             let shown = cluster.cli().disk(&disk.name)?;
             ensure!(shown.owner == HOME, "it has not returned: {shown:?}");
@@ -225,6 +232,7 @@ impl Trial<'_> {
             self.cluster.ensure_no_crash()?;
         };
         let mut figures = self.finish(&evacuation, guests, began, &before)?;
+        report_ends(&moves, before.at, &mut figures)?;
         let longest = highest(moves.iter().filter_map(|job| job.pause_ms));
         figures.cost("handoff_leaving_longest_ms", longest);
         Ok(figures)
@@ -307,6 +315,10 @@ impl Trial<'_> {
                 );
             }
             figures.cost(format!("{hosts}_syncs"), done.syncs as f64);
+            figures.cost(format!("{hosts}_requests"), done.requests as f64);
+            let drive_seconds = seconds * self.drives[index].len() as f64;
+            let busy_seconds = done.busy_millis as f64 / 1e3;
+            figures.cost(format!("{hosts}_drives_busy_share"), busy_seconds / drive_seconds);
         }
         let sent_bytes = after.sent_bytes - before.sent_bytes;
         figures.cost("wire_over_data", sent_bytes as f64 / data_bytes);
@@ -325,6 +337,21 @@ impl Trial<'_> {
     }
 }
 
+/// Reports how long after the order the first, half and the last of the `moves` had been committed.
+fn report_ends(moves: &[Move], ordered_at: f64, figures: &mut Figures) -> Result<()> {
+    let seconds = |job: &Move| {
+        let at = job.other["ended_at"].as_str().unwrap_or_default();
+        Ok(at.parse::<jiff::Timestamp>()?.as_duration().as_secs_f64() - ordered_at)
+    };
+    let mut ends = moves.iter().map(seconds).collect::<Result<Vec<_>>>()?;
+    ends.sort_by(f64::total_cmp);
+    let last = ends.len().saturating_sub(1);
+    for (name, index) in [("first", 0), ("half", last / 2), ("last", last)] {
+        figures.cost(format!("{name}_handed_over_s"), ends[index]);
+    }
+    Ok(())
+}
+
 /// Reports the worst guest's share of the rate that it had `before`, and the longest stall.
 fn report_guests(
     records: &[&Record],
@@ -335,6 +362,10 @@ fn report_guests(
     let timelines = || records.iter().map(|record| &record.timeline);
     let shares = timelines().map(|it| it.bytes_per_second(during) / it.bytes_per_second(before));
     figures.merit("guest_share", lowest(shares));
+    for (number, timeline) in timelines().enumerate().take(SHOWN_GUESTS) {
+        let rate = timeline.bytes_per_second(before);
+        figures.merit(format!("guest_{number}_before_mb_s"), rate / 1e6);
+    }
     let stalls = timelines().map(|timeline| timeline.longest_stall_seconds(during));
     figures.cost("stall_ms", highest(stalls) * 1e3);
 }
