@@ -187,7 +187,10 @@ impl Trial<'_> {
         let rate: f64 = jobs.filter(|job| job.writes()).map(|job| job.rate()).sum();
         let changed_bytes = self.data_bytes() * options.changed_percent / 100.0;
         let away_seconds = options.away_seconds.unwrap_or(changed_bytes / rate);
-        ensure!(away_seconds.is_finite(), "the guests that write must have rates");
+        ensure!(
+            away_seconds.is_finite(),
+            "the guests that write must have rates"
+        );
         sleep((left + away_seconds - now()).max(0.0));
 
         let before = self.totals()?;
@@ -318,7 +321,10 @@ impl Trial<'_> {
             figures.cost(format!("{hosts}_requests"), done.requests as f64);
             let drive_seconds = seconds * self.drives[index].len() as f64;
             let busy_seconds = done.busy_millis as f64 / 1e3;
-            figures.cost(format!("{hosts}_drives_busy_share"), busy_seconds / drive_seconds);
+            figures.cost(
+                format!("{hosts}_drives_busy_share"),
+                busy_seconds / drive_seconds,
+            );
         }
         let sent_bytes = after.sent_bytes - before.sent_bytes;
         figures.cost("wire_over_data", sent_bytes as f64 / data_bytes);

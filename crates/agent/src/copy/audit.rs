@@ -50,8 +50,8 @@ pub(crate) async fn audit_standby(
     counted(copy, work, called_off).await
 }
 
-/// Checks the destination of `attempt` again, if it has blocks that it was not sent, and its last check is too old or was
-/// made by an earlier process. A promotion that may fail over cannot wait.
+/// Checks the destination of `attempt` again, if it has blocks that it was not sent, and its last check is too old, or
+/// either copy has been opened anew since. A promotion that may fail over cannot wait.
 pub(super) async fn renew_check(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
     let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;

@@ -22,6 +22,8 @@ const COMPARISONS_PER_OWNER_MAX: usize = TASKS_PER_HOST_MAX / 4;
 /// A comparison that has failed is tried again after a delay, which doubles between these two judgements.
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(8);
+/// An audit that nothing waits for is not tried again any sooner, since it may have read a whole disk before it failed.
+const RETRY_DELAY_AHEAD: Duration = Duration::from_mins(5);
 /// An owner repeats an audit that is an hour old at its handoff. This leaves a move a quarter of that to get there.
 const FINDING_LIFETIME: Duration = Duration::from_mins(45);
 /// How often the next hosts of rollouts are looked at. It is a judgement.
@@ -107,6 +109,11 @@ impl<'a> Comparison<'a> {
         }
     }
 
+    fn without_long_delay(self) -> Self {
+        let next_try = self.next_try.min(Instant::now() + self.retry_delay);
+        Self { next_try, ..self }
+    }
+
     fn fail(&mut self, why: String) {
         self.failure = Some(why);
         self.next_try = Instant::now() + self.retry_delay;
@@ -140,6 +147,7 @@ impl<'a> Comparer<'a> {
                 };
                 let known = (former.remove(&job.id))
                     .or_else(|| self.ahead.remove(&Foreseen::of_move(cluster, record, job)?))
+                    .map(Comparison::without_long_delay)
                     .unwrap_or_else(|| Comparison::new(record, &job.to));
                 self.of_moves.insert(job.id, known);
                 due.extend(cluster.is_serving(record).then_some((job.rank, job.id)));
@@ -161,6 +169,9 @@ impl<'a> Comparer<'a> {
             // Its owner reports the difference, which may have been repaired by the time of a move.
             if (known.finding.take_if(|(it, _)| *it == Finding::Different)).is_some() {
                 known.fail("the two differ".to_owned());
+            }
+            if known.failure.take().is_some() {
+                known.next_try = Instant::now() + RETRY_DELAY_AHEAD;
             }
         }
         due.sort_by_key(|(rank, _)| *rank);

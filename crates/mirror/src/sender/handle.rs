@@ -102,6 +102,7 @@ pub struct MirrorStats {
     /// Whether the peer began with an image whose blocks were not all sent.
     pub has_old_image: bool,
     /// When a pass over all of the peer's blocks last ended, in which each was sent or was found to be sound.
+    /// It is forgotten when the peer's copy is opened anew.
     pub checked_at: Option<Instant>,
     /// Whether a first pass that began at the first block has yet to end.
     pub(crate) is_in_first_pass: bool,

@@ -210,7 +210,9 @@ impl Mirror {
         stats.common_point = None;
         self.peers_unreadable.lock().clear();
         stats.durable = hello.durable;
-        stats.open_id = hello.open_id;
+        if std::mem::replace(&mut stats.open_id, hello.open_id) != hello.open_id {
+            stats.checked_at = None;
+        }
         stats.has_point = Some(hello.point.is_some());
     }
 }
