@@ -1,7 +1,7 @@
 //! An audit spares the owner its reading, and lets no standby pass that a checksum shows to be wrong.
 
 use tidewater_simulation::{Fault, Peer, World, seeds, with_checksums};
-use tidewater_volume::storage::Limits;
+use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, BlockRange, BlockSet, WriteOp};
 
 const STANDBY: Peer = Peer::Standby;
@@ -71,6 +71,18 @@ fn a_flipped_bit_or_a_bad_sector_fails_it_in_data_and_in_a_hole() {
         world.disk(Some(STANDBY)).make_unreadable(9..10);
         assert!(!world.audit(STANDBY, |_| {}));
     });
+}
+
+#[test]
+fn data_that_has_become_a_hole_fails_it() {
+    for blocks in [3..4, 0..8, DATA[1]..BLOCKS] {
+        protected(|mut world| {
+            let image = world.disk(Some(STANDBY)).open("image".as_ref());
+            let bytes = blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES;
+            image.unwrap().unwrap().punch(bytes).unwrap();
+            assert!(!world.audit(STANDBY, |_| {}));
+        });
+    }
 }
 
 /// The standby's own checksums fit these blocks, so only the owner's can show that they are wrong.

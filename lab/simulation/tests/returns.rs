@@ -1,7 +1,9 @@
 //! Disks and standbys that return to an image which they left, and which may have changed on its drive.
 
+use std::collections::BTreeSet;
+
 use tidewater_simulation::{Fault, Peer, World, seeds};
-use tidewater_volume::storage::Limits;
+use tidewater_volume::storage::{Directory, Limits, OVERWRITTEN_FILES};
 use tidewater_volume::{BlockRange, ByteRange, WriteOp};
 
 const SECTORS: u64 = 160;
@@ -101,4 +103,71 @@ fn a_standby_drops_the_backlogs_of_a_failed_handoff_before_it_is_written_again()
         world.exchange(Peer::Standby);
         assert!(!has_backlogs(&world), "no backlog misses a write");
     });
+}
+
+/// Returns what the file `name` on the destination has.
+fn file_of(world: &World, name: &str) -> Vec<u8> {
+    let file = world.disk(Some(Peer::Destination)).open(name.as_ref());
+    file.unwrap().map_or(Vec::new(), |file| {
+        let mut data = vec![0; file.length().unwrap().try_into().unwrap()];
+        file.read_at(&mut data, 0).unwrap();
+        data
+    })
+}
+
+/// Returns the blocks of `old` that the destination has kept and listed.
+fn kept_blocks(world: &World, old: &[u8]) -> BTreeSet<usize> {
+    let [data, list] = OVERWRITTEN_FILES.map(|name| file_of(world, name));
+    let range = |line: &str| {
+        let (offset, length) = line.split_once(' ')?;
+        let (offset, length): (usize, usize) = (offset.parse().ok()?, length.parse().ok()?);
+        Some(offset / 4096..(offset + length) / 4096)
+    };
+    let listed = String::from_utf8_lossy(&list);
+    let listed = BTreeSet::from_iter(listed.lines().filter_map(range).flatten());
+    &listed & &equal_blocks(&data, old)
+}
+
+fn equal_blocks(one: &[u8], other: &[u8]) -> BTreeSet<usize> {
+    let pairs = one.chunks(4096).zip(other.chunks(4096)).enumerate();
+    (pairs.filter_map(|(block, (one, other))| (one == other).then_some(block))).collect()
+}
+
+/// The source may be the damaged one, so the old image may have the only good version of each block.
+#[test]
+fn no_power_cut_costs_a_comparison_the_blocks_that_it_overwrites() {
+    const PEER: Peer = Peer::Destination;
+    for operations in (0..240).step_by(3) {
+        seeds(0..3, || {
+            let mut world = World::new(SECTORS, 0..SECTORS, Limits::default());
+            world.write(0..SECTORS);
+            let (old, mut has_written) = (file_of(&world, "image"), false);
+            world.disk(Some(PEER)).arm(Fault::PowerCut, operations);
+            for _ in 0..40 {
+                world.connect(PEER);
+                world.exchange(PEER);
+                // This write is mirrored at once, with no checkpoint between it and its block's comparison.
+                let compared = blocks_in(world.take_copied(PEER));
+                if let Some(block) = compared
+                    .first()
+                    .filter(|_| !has_written && fastrand::bool())
+                {
+                    world.write(8 * block..8 * block + 8);
+                    has_written = true;
+                }
+            }
+            world.crash(Some(PEER), Fault::PowerCut);
+            let intact = equal_blocks(&file_of(&world, "image"), &old);
+            let safe = &intact | &kept_blocks(&world, &old);
+            assert_eq!(safe.len(), old.len() / 4096, "each old block is kept");
+
+            world.converge(PEER);
+            world.crash(Some(PEER), Fault::PowerCut);
+            let lost = &intact - &kept_blocks(&world, &old);
+            assert!(
+                lost.len() <= has_written.into(),
+                "each old block is kept: {lost:?}"
+            );
+        });
+    }
 }
