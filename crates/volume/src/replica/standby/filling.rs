@@ -53,6 +53,7 @@ impl Replica {
                 || (self.image).write_blocking(WriteBatch::of_copy(writes, turns), Room::Free);
             (self.fill_log.record(writes, write))
                 .inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))?;
+            self.note_filled(writes);
         }
         Ok(is_admitted)
     }

@@ -16,7 +16,8 @@ use crate::checksums::{Checksums, StoredSums};
 use crate::drive_queue::CopyQueue;
 use crate::image::Image;
 use crate::storage::{Access, block_on};
-use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, Runs, block_count};
+use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, BlockSet, Runs, block_count};
+use crate::write_op::WriteOp;
 
 /// How many reads one thread has open. The drive's queue holds back those that it has no room for.
 const READ_DEPTH: usize = 32;
@@ -33,6 +34,8 @@ pub struct Inspection {
     image: Arc<Image>,
     /// The image's size over that of its data, within [`SPREAD_MAX`].
     spread: u64,
+    /// For a sparse image, the blocks that a stream has written whole since this began. Many of them lie alone in holes.
+    sent: Option<BlockBitmap>,
     /// Held while the start of the next slice is looked for.
     cursor: Mutex<Cursor>,
     /// This lock is never held over I/O.
@@ -67,9 +70,11 @@ struct Findings {
 impl Inspection {
     fn new(image: &Arc<Image>) -> Self {
         let rest = BlockRange::covering(0..image.size_bytes());
+        let spread = (image.size_bytes() / image.allocated_bytes().max(1)).clamp(1, SPREAD_MAX);
         Self {
             image: Arc::clone(image),
-            spread: (image.size_bytes() / image.allocated_bytes().max(1)).clamp(1, SPREAD_MAX),
+            spread,
+            sent: (spread > 1).then(|| BlockBitmap::new(rest.end)),
             cursor: Mutex::new(Cursor {
                 rest,
                 data: BlockRange::default(),
@@ -100,6 +105,9 @@ impl Inspection {
         if let Some(run) = first_excess {
             let end = block_count(self.image.size_bytes());
             findings.doubtful.insert(BlockRange::new(run.start, end));
+        }
+        if let Some(sent) = self.sent.as_ref().filter(|_| findings.blocks_left == 0) {
+            sent.clear(sent.whole_disk());
         }
         !slice.is_empty()
     }
@@ -166,7 +174,9 @@ impl Inspection {
         let later = BlockRange::new(later, part.blocks.end).to_bytes(self.image.size_bytes());
         for data in self.image.unchecked_data_in(later) {
             let data = BlockRange::covering(data?);
+            let sent = self.sent.as_ref().and_then(|it| it.next_run(data));
             match extents.last_mut() {
+                _ if sent == Some(data) => doubtful.remove(data),
                 Some(last) if data.start <= last.end + GAP_BLOCKS_MAX => last.end = data.end,
                 _ => extents.push(data),
             }
@@ -205,6 +215,18 @@ impl Replica {
         let mut latest = self.inspection.lock();
         latest.take_if(|it| !resumes || it.result().is_some());
         Arc::clone(latest.get_or_insert_with(|| Arc::new(Inspection::new(&self.image))))
+    }
+
+    /// Tells an unfinished inspection that it need not read the blocks which `writes` have filled.
+    pub(super) fn note_filled(&self, writes: &[WriteOp]) {
+        let latest = self.inspection.lock().clone();
+        let unfinished = latest.filter(|it| it.findings.lock().blocks_left > 0);
+        if let Some(sent) = unfinished.as_ref().and_then(|it| it.sent.as_ref()) {
+            let data = writes.iter().filter(|it| it.data().is_some());
+            let blocks =
+                data.filter_map(|it| BlockRange::inside(it.bytes()).overlap(sent.whole_disk()));
+            blocks.for_each(|run| sent.set(run));
+        }
     }
 
     /// Like [`Image::stored_sums`], once the image has every recovery point. It says nothing of the blocks that
