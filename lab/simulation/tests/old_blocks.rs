@@ -112,6 +112,17 @@ fn an_overwrite_that_keeps_its_blocks_checksum_is_sent() {
     }
 }
 
+#[test]
+fn an_edit_that_keeps_its_blocks_checksum_does_not_come_back() {
+    for_both(|mut world, peer| {
+        write_twin(&mut world, 0);
+        let offset = QUIET_BLOCK * BLOCK_BYTES;
+        world.plan_mishap(Mishap::Overwrite(offset, TWINS[1].clone()));
+        leave(&mut world, peer);
+        come_back(world, peer);
+    });
+}
+
 /// No checksum can tell the older image from the newer.
 #[test]
 fn an_image_or_a_device_that_is_put_back_brings_no_old_block() {

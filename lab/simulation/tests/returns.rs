@@ -171,3 +171,27 @@ fn no_power_cut_costs_a_comparison_the_blocks_that_it_overwrites() {
         });
     }
 }
+
+#[test]
+fn kept_blocks_take_no_sync_until_one_of_them_is_overwritten() {
+    seeds(0..8, || {
+        let mut world = World::new(SECTORS, 0..SECTORS, Limits::default());
+        let (old, peer) = (file_of(&world, "image"), Some(Peer::Destination));
+        let (volume, syncs) = (world.volume(peer), world.disk(peer).syncs());
+        for block in [3, 7] {
+            let blocks = [BlockRange::single(block)];
+            volume.replica().keep_overwritten(&blocks, &[]).unwrap();
+        }
+        assert_eq!(world.disk(peer).syncs(), syncs);
+
+        (volume
+            .replica()
+            .apply(WriteOp::zero(7 * 4096..7 * 4096 + 512)))
+        .unwrap();
+        world.crash(peer, Fault::PowerCut);
+        assert!(
+            kept_blocks(&world, &old).contains(&7),
+            "each old block is kept"
+        );
+    });
+}

@@ -19,6 +19,8 @@ pub enum Mishap {
     Rot(u64),
     /// A program changes it.
     Edit(u64),
+    /// Another program writes this data at this offset of the image.
+    Overwrite(u64, Vec<u8>),
     /// An older image is put back.
     PutBack(SavedImage),
     /// The whole device is reverted.
@@ -84,6 +86,12 @@ impl World {
         match self.mishap.take() {
             Some(Mishap::Rot(offset)) => host.disk.rot(offset),
             Some(Mishap::Edit(offset)) => host.disk.damage(IMAGE.as_ref(), offset),
+            Some(Mishap::Overwrite(offset, data)) => {
+                let image = host.disk.open(IMAGE.as_ref()).ok().flatten();
+                let image = image.expect("the disk is sound");
+                (image.write_at(&[&data], offset).and_then(|()| image.sync()))
+                    .expect("the disk is sound");
+            }
             Some(Mishap::PutBack(image)) => host.disk.revert_image(image),
             Some(Mishap::Revert(state)) => host.disk.restore(state.files),
             Some(Mishap::PowerCut(_)) => host.disk.crash(Fault::PowerCut),
