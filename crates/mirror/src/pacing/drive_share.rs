@@ -1,21 +1,17 @@
 //! What the copies to and from one drive share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_volume::DriveQueue;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::pacing::inspectors::Inspectors;
 use crate::pacing::precedence::Precedence;
 use crate::pacing::rests::Rests;
 
 /// How often a copy that waits for room on a slow drive looks again. It is less than a request takes there.
 const SLOW_DRIVE_POLL: Duration = Duration::from_millis(4);
-
-/// How many threads read one drive for inspections. One checks about 8 GB a second, and waits for the drive half of its time.
-pub(crate) const INSPECTING_THREADS: usize = 4;
 
 /// Shares one drive among copies, and between them and guests. By default the copies never rest.
 #[derive(Debug, Default)]
@@ -25,51 +21,7 @@ pub struct DriveShare {
     /// How much the copies may have on the drive at once.
     pub queue: Arc<DriveQueue>,
     rests: Option<Mutex<Rests>>,
-    pub(crate) inspectors: Arc<Inspectors>,
-}
-
-/// The threads that read a drive for the inspections of all its replicas.
-#[derive(Debug)]
-pub(crate) struct Inspectors {
-    places: Arc<Semaphore>,
-    /// How many slices they have begun, and how many they have ended.
-    begun: AtomicU64,
-    ended: AtomicU64,
-}
-
-/// The right of one thread to read one slice.
-#[derive(Debug)]
-pub(crate) struct Inspector {
-    all: Arc<Inspectors>,
-    _place: OwnedSemaphorePermit,
-}
-
-impl Default for Inspectors {
-    fn default() -> Self {
-        Self {
-            places: Arc::new(Semaphore::new(INSPECTING_THREADS)),
-            begun: 0.into(),
-            ended: 0.into(),
-        }
-    }
-}
-
-impl Inspectors {
-    /// Returns how many slices have been read.
-    pub(crate) fn slices(&self) -> u64 {
-        self.ended.load(Relaxed)
-    }
-
-    /// Whether the drive has answered since there were this many `slices`, or has been asked nothing.
-    pub(crate) fn is_advancing_since(&self, slices: u64) -> bool {
-        self.slices() > slices || self.begun.load(Relaxed) == slices
-    }
-}
-
-impl Drop for Inspector {
-    fn drop(&mut self) {
-        self.all.ended.fetch_add(1, Relaxed);
-    }
+    pub(crate) inspectors: Inspectors,
 }
 
 impl DriveShare {
@@ -109,26 +61,6 @@ impl DriveShare {
         match self.queue.slow_room(now) {
             Some(room) if room.used.max(unread) >= room.allowed => SLOW_DRIVE_POLL,
             _ => self.rest_time(),
-        }
-    }
-
-    /// Waits until an inspection may read another slice. It gives way to guests as a bulk copy does.
-    pub(crate) async fn await_inspector(&self) -> Inspector {
-        let all = Arc::clone(&self.inspectors);
-        let place = Arc::clone(&all.places).acquire_owned().await;
-        let delay = || {
-            self.read_delay(
-                all.begun.load(Relaxed).saturating_sub(all.slices()),
-                Instant::now(),
-            )
-        };
-        while let Some(time) = Some(delay()).filter(|time| !time.is_zero()) {
-            tokio::time::sleep(time).await;
-        }
-        all.begun.fetch_add(1, Relaxed);
-        Inspector {
-            all,
-            _place: place.expect("the semaphore is never closed"),
         }
     }
 

@@ -19,6 +19,7 @@ pub(crate) mod cpu;
 pub(crate) mod downlink;
 pub(crate) mod drive_share;
 mod harm;
+pub(crate) mod inspectors;
 pub(crate) mod precedence;
 mod rests;
 pub(crate) mod token_bucket;

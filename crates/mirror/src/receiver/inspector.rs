@@ -7,11 +7,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
-use tidewater_volume::{CopyQueue, Inspection, unblock};
+use tidewater_volume::{CopyQueue, Inspection};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::pacing::drive_share::{DriveShare, INSPECTING_THREADS};
+use crate::pacing::drive_share::DriveShare;
+use crate::pacing::inspectors::{INSPECTING_THREADS, Ticket};
 use crate::protocol::message::Reply;
 
 /// How many of the drive's requests a thread makes before it lets another disk go first.
@@ -30,7 +31,7 @@ pub(super) async fn inspect(
     reply: impl Fn(Reply),
 ) {
     let mut reading = pin!(async {
-        join_all((0..INSPECTING_THREADS).map(|_| read_slices(inspection, drive))).await;
+        read_slices(inspection, drive).await;
         loop {
             match inspection.result() {
                 Some(doubtful) => return doubtful,
@@ -39,11 +40,11 @@ pub(super) async fn inspect(
         }
     });
     loop {
-        let slices = drive.inspectors.slices();
+        let turns = drive.inspectors.turns();
         if let Ok(doubtful) = timeout(REPORT_INTERVAL, &mut reading).await {
             return reply(Reply::Inspected { id, doubtful });
         }
-        if drive.inspectors.is_advancing_since(slices) {
+        if drive.inspectors.is_advancing_since(turns) {
             let bytes_left = inspection.bytes_left();
             reply(Reply::Inspecting { id, bytes_left });
         }
@@ -51,17 +52,15 @@ pub(super) async fn inspect(
 }
 
 async fn read_slices(inspection: &Arc<Inspection>, drive: &Arc<DriveShare>) {
-    loop {
-        let thread = drive.await_inspector().await;
-        let is_slow = drive.queue.slow_room(Instant::now()).is_some();
-        let requests = if is_slow { 1 } else { SLICE_REQUESTS };
-        let (inspection, turns) = (Arc::clone(inspection), CopyQueue::new(&drive.queue));
-        let read = move || {
-            let _thread = thread;
-            inspection.read_slice(requests, &turns)
-        };
-        if !unblock(read).await {
-            return;
-        }
+    let (ticket, (alive, mut ended)) = (Ticket::new(drive), mpsc::channel::<()>(1));
+    for alive in std::iter::repeat_n(alive, INSPECTING_THREADS) {
+        let (inspection, queue) = (Arc::clone(inspection), Arc::clone(&drive.queue));
+        ticket.queue(move || {
+            let is_slow = queue.slow_room(Instant::now()).is_some();
+            let requests = if is_slow { 1 } else { SLICE_REQUESTS };
+            !alive.is_closed() && inspection.read_slice(requests, &CopyQueue::new(&queue))
+        });
     }
+    // Nothing is sent, so this returns when the last job has been dropped.
+    ended.recv().await;
 }

@@ -12,12 +12,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidewater_volume::{CopyQueue, Volume, unblock};
+use tidewater_volume::{CopyQueue, Volume};
 use tokio::io::{AsyncRead, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::pacing::drive_share::DriveShare;
+use crate::pacing::inspectors::Ticket;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::lane::StreamId;
 use crate::protocol::message::Message;
@@ -47,7 +48,6 @@ enum Source {
     /// The frame, or the error that ended the reading.
     Ready(Option<io::Result<Arrival>>),
     Decompressing(JoinHandle<io::Result<Arrival>>),
-    /// Dropping it cancels a comparison that has not begun.
     Comparing(oneshot::Receiver<io::Result<Arrival>>),
     OnLane(LaneResult),
 }
@@ -81,7 +81,7 @@ impl Future for PendingArrival {
 /// What the reading of one stream needs.
 pub(super) struct Intake<'a> {
     pub volume: &'a Arc<Volume>,
-    /// Each comparison on a helper holds this for reading.
+    /// Each comparison on another thread holds this for reading.
     pub comparing: &'a Arc<RwLock<()>>,
     pub table: &'a LaneTable,
     pub lanes: &'a Lanes,
@@ -98,7 +98,8 @@ impl Intake<'_> {
         reader: impl AsyncRead + Unpin,
         target: &impl HandoffTarget,
     ) -> Infallible {
-        let Err(error) = self.read_frames(reader, target).await;
+        let ticket = Ticket::new(&target.drive());
+        let Err(error) = self.read_frames(reader, target, &ticket).await;
         self.queue(Source::Ready(Some(Err(error))), None);
         std::future::pending().await
     }
@@ -107,6 +108,7 @@ impl Intake<'_> {
         &self,
         reader: impl AsyncRead + Unpin,
         target: &impl HandoffTarget,
+        ticket: &Ticket,
     ) -> io::Result<Infallible> {
         let reader = BufReader::with_capacity(4 << 10, reader);
         let mut frames = FrameReader::new(reader, FRAME_BYTES_MAX);
@@ -153,7 +155,10 @@ impl Intake<'_> {
                     Source::Decompressing(self.decompressor.start((message, payload)).await)
                 }
                 (message, _) => match early {
-                    Some(early) => self.compare(early, (message, payload), &drive),
+                    Some(early) => {
+                        self.compare(early, (message, payload), &drive, ticket)
+                            .await
+                    }
                     None => Source::Ready(Some(Ok((message, payload)))),
                 },
             };
@@ -169,24 +174,24 @@ impl Intake<'_> {
         }
     }
 
-    /// Starts to compare `frame` on one of the threads that `drive` has for reading its replicas.
-    fn compare(&self, early: EarlyComparison, frame: Arrival, drive: &Arc<DriveShare>) -> Source {
-        let (volume, drive) = (Arc::clone(self.volume), Arc::clone(drive));
-        let comparing = Arc::clone(self.comparing);
-        let (mut result, pending) = oneshot::channel();
-        tokio::spawn(async move {
-            let turn = async { (drive.await_inspector().await, comparing.read_owned().await) };
-            let held = tokio::select! {
-                biased;
-                () = result.closed() => return,
-                held = turn => held,
-            };
-            let turns = CopyQueue::new(&drive.queue);
-            let compare = move || {
-                let _held = held;
-                result.send(early.run(&volume, frame, &turns)).ok();
-            };
-            unblock(compare).await;
+    /// Has `frame` compared by one of the threads that `drive` has for reading its replicas.
+    async fn compare(
+        &self,
+        early: EarlyComparison,
+        frame: Arrival,
+        drive: &DriveShare,
+        ticket: &Ticket,
+    ) -> Source {
+        let (volume, turns) = (Arc::clone(self.volume), CopyQueue::new(&drive.queue));
+        let (result, pending) = oneshot::channel();
+        let held = Arc::clone(self.comparing).read_owned().await;
+        let mut once = Some(move || {
+            result.send(early.run(&volume, frame, &turns)).ok();
+            drop((volume, held));
+        });
+        ticket.queue(move || {
+            once.take().into_iter().for_each(|compare| compare());
+            false
         });
         Source::Comparing(pending)
     }
