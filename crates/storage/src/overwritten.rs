@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidewater_bitmap::RangeSet;
 
-use super::{Directory, FileTime, is_media_error, is_out_of_space};
+use super::{Directory, File, FileTime, is_media_error, is_out_of_space};
 
 /// The blocks, each at its offset in the disk, and the list of their ranges.
 pub const OVERWRITTEN_FILES: [&str; 2] = ["replaced-stale.raw", "replaced-stale.txt"];
@@ -33,7 +33,9 @@ pub struct Overwritten {
     listing: Mutex<()>,
     /// The bytes that have been added, until they are durable and listed. This lock is never held over I/O.
     unlisted: Mutex<RangeSet>,
-    /// The space that the files take. It is zero only if there are none.
+    /// The file of blocks, which stays open from an addition until that is listed.
+    data: Mutex<Option<Arc<dyn File>>>,
+    /// The space that the files take, or a little more. It is zero only if there are none.
     bytes: AtomicU64,
 }
 
@@ -48,6 +50,7 @@ impl Overwritten {
             directory: Arc::clone(directory),
             changing: RwLock::default(),
             listing: Mutex::default(),
+            data: Mutex::default(),
             unlisted: Mutex::default(),
             bytes: 0.into(),
         });
@@ -59,14 +62,34 @@ impl Overwritten {
         this
     }
 
-    /// Runs `write`, which adds at most `bytes` to the files and returns which, unless the drive has no room to spare.
+    /// Runs `write`, which adds at most `bytes` to the file of blocks and returns which, unless the drive has no room to spare.
     /// Several threads may do that at once.
-    pub fn add(&self, bytes: u64, write: impl FnOnce() -> io::Result<RangeSet>) -> io::Result<()> {
+    pub fn add(
+        &self,
+        bytes: u64,
+        write: impl FnOnce(&dyn File) -> io::Result<RangeSet>,
+    ) -> io::Result<()> {
         let _changing = self.changing.read();
         if self.is_short_of(bytes) {
             return Ok(());
         }
-        self.account(write().map(|added| self.unlisted.lock().extend(added.iter())))
+        match self.open_data().and_then(|file| write(&*file)) {
+            Ok(added) => {
+                self.unlisted.lock().extend(added.iter());
+                self.bytes.fetch_add(bytes, Relaxed);
+                Ok(())
+            }
+            Err(error) => self.account(Err(error)),
+        }
+    }
+
+    fn open_data(&self) -> io::Result<Arc<dyn File>> {
+        let (mut data, name) = (self.data.lock(), Path::new(OVERWRITTEN_FILES[0]));
+        let file = match data.take() {
+            Some(file) => file,
+            None => (self.directory.open(name)?).map_or_else(|| self.directory.create(name), Ok)?,
+        };
+        Ok(Arc::clone(data.insert(file)))
     }
 
     /// Has `list` make the added bytes durable, if there are any and that `is_due` for them.
@@ -90,6 +113,7 @@ impl Overwritten {
     }
 
     fn account(&self, written: io::Result<()>) -> io::Result<()> {
+        self.data.lock().take();
         self.measure();
         match written {
             // A bad sector in these files would otherwise fail every later stream.
@@ -120,7 +144,7 @@ impl Overwritten {
         let Some(_changing) = self.changing.try_write_for(LOCK_TIMEOUT) else {
             return;
         };
-        *self.unlisted.lock() = RangeSet::new();
+        (*self.unlisted.lock(), *self.data.lock()) = (RangeSet::new(), None);
         // The list goes first, because it would describe missing blocks as zeroes.
         let remove = |name: &&str| match self.directory.remove(Path::new(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

@@ -95,7 +95,7 @@ pub struct Replica {
     /// Whether [`unproven::UNPROVEN_FILE`] exists.
     is_unproven: AtomicBool,
     overwritten: Arc<Overwritten>,
-    /// Held while a file of kept blocks is created or made longer.
+    /// Held while a file of kept blocks is made longer.
     shaping_kept_files: Mutex<()>,
     read_count: AtomicU64,
     /// The latest one, which outlasts its stream.

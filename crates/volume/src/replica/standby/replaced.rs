@@ -32,6 +32,8 @@ use crate::write_op::WriteOp;
 const PIECE_BYTES: u64 = 1 << 20;
 /// Overwritten blocks are given room this much at a time. The value is a judgement.
 const GROUP_BYTES: u64 = 8 << 20;
+/// A file grows by this much at a time, since each change of its length goes through the journal.
+const LENGTH_STEP_BYTES: u64 = 64 << 20;
 /// At most about this much of them waits for a sync, which bounds the page cache that they take and the time of that sync.
 const UNSYNCED_BYTES_MAX: u64 = 32 << 20;
 
@@ -48,7 +50,8 @@ impl Replica {
         self.image.history().doubt_snapshots()?;
         let (data, list) = (format!("replaced-{id}.raw"), format!("replaced-{id}.txt"));
         let expect_room = |bytes| super::expect_room(&*self.directory, bytes);
-        self.list([&data, &list], &self.copy(&data, blocks, &[], expect_room)?)
+        let kept = self.copy(&*self.open_or_create(&data)?, blocks, &[], expect_room)?;
+        self.list([&data, &list], &kept)
     }
 
     /// Like [`Replica::keep_replaced`], for blocks that may differ only because a guest has written them. They go to the
@@ -62,7 +65,7 @@ impl Replica {
                 bytes += run.len_bytes();
                 group.push(run);
             }
-            let write = || self.copy(OVERWRITTEN_FILES[0], &group, read, |_| Ok(()));
+            let write = |file: &dyn File| self.copy(file, &group, read, |_| Ok(()));
             self.overwritten.add(bytes, write)?;
             // A standby's staged writes reach its image by other ways than a stream's.
             self.sync_overwritten_if(|kept| {
@@ -83,20 +86,22 @@ impl Replica {
         (self.overwritten).list_if(is_due, |kept| self.list(OVERWRITTEN_FILES, kept))
     }
 
-    /// Copies `blocks` to the file `name`, and returns the bytes that could be read.
+    /// Copies `blocks` to `file`, and returns the bytes that could be read.
     fn copy(
         &self,
-        name: &str,
+        file: &dyn File,
         blocks: &[BlockRange],
         read: &ReadData,
         expect_room: impl Fn(u64) -> io::Result<()>,
     ) -> io::Result<RangeSet> {
-        let (file, mut copied) = (self.open_or_create(name)?, RangeSet::new());
+        let mut copied = RangeSet::new();
         let ranges = (blocks.iter()).map(|run| run.to_bytes(self.image.size_bytes()));
         let end = ranges.clone().map(|it| it.end).max().unwrap_or(0);
         let shaping = self.shaping_kept_files.lock();
         if file.length()? < end {
-            file.set_length(end)?;
+            file.set_length(
+                (end.next_multiple_of(LENGTH_STEP_BYTES)).min(self.image.size_bytes()),
+            )?;
         }
         drop(shaping);
         let mut copy = |bytes: ByteRange| {
@@ -104,7 +109,7 @@ impl Replica {
                 Err(error) if is_unreadable(&error) => return Ok(false),
                 data => data?,
             };
-            write_sparsely(&*file, bytes.start, &data)?;
+            write_sparsely(file, bytes.start, &data)?;
             copied.insert(bytes);
             io::Result::Ok(true)
         };
@@ -131,7 +136,7 @@ impl Replica {
     }
 
     fn open_or_create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let (name, _shaping) = (Path::new(name), self.shaping_kept_files.lock());
+        let name = Path::new(name);
         (self.directory.open(name)?).map_or_else(|| self.directory.create(name), Ok)
     }
 }
