@@ -1,23 +1,23 @@
-# Mending a standby fails a recovery from it
+# Mending a standby failed the recovery that was reading it
 
-Date: 2027-01-09. Found by: independent testing of the operator's tools. Status: open.
+Date: 2027-01-10. Status: fixed.
 
 ## How it showed
 
-A standby had two flipped bits, and its owner was sound. `disk recover` failed once for each, and then succeeded. In a run with 147 flipped bits, 21 of 58 backups failed with an I/O error, which was not traced and may have the same cause.
+A standby's drive had flipped bits, and its owner was sound. `disk recover` failed once for each damaged place.
 
 ## Cause
 
-The read finds the damage, and the owner sends the block again. The standby's snapshot cannot save the damaged block before that write, and is given up.
+The recovery reads a frozen view. Its read of a damaged block had the owner send that block again. The view then tried to save the old block before the repair overwrote it, could not read it, and was given up.
 
 ## Fix
 
-None has been tried. The new block may be later than the snapshot's instant, so it can stand in for the old one only if it has the old checksum.
+A block that cannot be read is saved from the write that replaces it, if that has the checksum which the old block should have (`History::read_old_blocks`). An owner's repair goes by the same evidence.
 
 ## Test
 
-`lab/defects/audit/core/mending_a_standby_fails_its_recovery.py` is expected to fail.
+`a_reader_of_the_standby_outlasts_the_repair_of_a_damaged_block` in `lab/simulation/tests/audits.rs`, and the story `mending_a_standby_fails_its_recovery.py`.
 
 ## Cost
 
-None yet.
+None. A recovery still fails, and must be repeated, if the guest overwrites a damaged block before its repair. That instant of the block is then gone.

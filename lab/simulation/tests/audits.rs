@@ -85,6 +85,22 @@ fn data_that_has_become_a_hole_fails_it() {
     }
 }
 
+#[test]
+fn a_reader_of_the_standby_outlasts_the_repair_of_a_damaged_block() {
+    protected(|mut world| {
+        let (standby, bytes) = (world.volume(Some(STANDBY)).clone(), 0..8 * BLOCK_BYTES);
+        let reader = (standby.replica().open_frozen_view(u64::MAX).unwrap()).unwrap();
+        let sound = reader.read(bytes.clone()).unwrap();
+        world.disk(Some(STANDBY)).rot(7);
+        reader.read(bytes.clone()).unwrap_err();
+
+        let (offset, data) = (0, sound[..4096].to_vec().into());
+        (standby.write_blocking(&WriteOp::Data { offset, data })).unwrap();
+        assert!(reader.read(bytes).unwrap() == sound);
+        world.converge(STANDBY);
+    });
+}
+
 /// The standby's own checksums fit these blocks, so only the owner's can show that they are wrong.
 #[test]
 fn a_block_that_has_another_checksum_on_the_standby_fails_it() {
