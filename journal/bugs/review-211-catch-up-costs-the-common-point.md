@@ -33,7 +33,8 @@ On 2027-01-10 the story failed in one of eleven runs, and the agents' logs were 
 | A catch-up that could no longer leave the log was sealed. A log is freed only as a whole, so the old blocks found no room. | It starts over, and goes to the spill. |
 | Later writes took the room while a sealed catch-up was being folded. | They wait. |
 | A spill was sealed with no room for its first step. | It waits. |
-| A trim takes no room in the log, but all its data was saved before any was freed. | It is applied 1 MiB of data at a time. |
+| A trim takes no room in the log, but all its data was saved before any was freed. | It is applied in steps of 1 MiB of data at most. |
 
 All checks now go through `Replica::expect_room_to_fold`. Each way has a test in `standby_space.rs`, and all four lost the point without the fix.
-A pinned standby needs 5 MiB more than before, and room for its unfolded log once more. The room is not promised against other writers on the drive, and a trim of a thick image frees none.
+A pinned standby needs room for its unfolded log once more, and for one step of a trim. The first fix asked 5 MiB for that step, which is more than placement leaves on a small host, so a rollout's standbys hung there. The step is now an eighth of the headroom.
+The room is not promised against other writers on the drive, and a trim of a thick image frees none.

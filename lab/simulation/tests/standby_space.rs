@@ -337,6 +337,19 @@ fn a_spill_waits_for_the_room_that_the_common_point_needs_for_its_first_step() {
     assert_eq!(sealed.unwrap_err().kind(), io::ErrorKind::StorageFull);
 }
 
+/// Placement fills a host until it has one and a half headrooms left.
+#[test]
+fn a_pinned_standby_goes_on_following_on_a_host_that_is_filled_to_its_limit() {
+    const HEADROOM_BYTES: u64 = MIB / 2;
+    let pinned = Pinned::new(1000);
+    pinned.directory.reserve.set_headroom(HEADROOM_BYTES);
+    let excess_bytes = pinned.directory.free_bytes().unwrap() - 3 * HEADROOM_BYTES / 2;
+    (pinned.directory.room_bytes).fetch_sub(excess_bytes, SeqCst);
+    let (replica, data) = (pinned.volume.replica(), vec![2; 4096].into());
+    replica.apply(WriteOp::Data { offset: 0, data }).unwrap();
+    replica.seal_point(point(3), true).unwrap();
+}
+
 #[test]
 fn a_large_trim_frees_the_room_that_the_common_point_needs_for_it() {
     let pinned = Pinned::new(SIZE_MIB + 4);

@@ -44,7 +44,7 @@ use crate::log::{DataSum, Hashing};
 use crate::patience::Patience;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 pub(super) use crate::storage::expect_room;
-use crate::storage::{Access, Directory, Overwritten, Place, block_on};
+use crate::storage::{Access, Directory, Overwritten, Place, Reserve, block_on};
 use crate::units::{BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
@@ -118,6 +118,7 @@ struct Points {
 #[derive(Debug)]
 struct Folder {
     image: Arc<Image>,
+    reserve: Arc<Reserve>,
     pins: Pins,
     changes: ChangeLog,
     /// The log's segment that was last being folded. Having it here saves waiting for `inner`,
@@ -198,6 +199,7 @@ impl Replica {
             image: Arc::clone(image),
             folder: Arc::new(Mutex::new(Folder {
                 image: Arc::clone(image),
+                reserve: directory.reserve(),
                 pins,
                 changes,
                 segment: None,

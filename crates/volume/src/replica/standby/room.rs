@@ -19,13 +19,19 @@ use crate::error::VolumeError;
 use crate::replica::log::StandbyLog;
 use crate::replica::spill::{PIECE_BYTES, SPILL_FILES, Spill};
 use crate::state::Staging;
-use crate::storage::is_out_of_space;
+use crate::storage::{Reserve, is_out_of_space};
 use crate::units::{BLOCK_BYTES, BlockRange, pieces};
 use crate::write_op::WriteOp;
 
+/// Returns how much data a pinned standby trims at a time. A host that has been filled to its limit has half a headroom
+/// to spare, so this must be well below that.
+fn trim_step_bytes(reserve: &Reserve) -> u64 {
+    (reserve.headroom_bytes() / 8 / BLOCK_BYTES * BLOCK_BYTES).clamp(BLOCK_BYTES, PIECE_BYTES)
+}
+
 impl Folder {
     /// Gives `apply` the `writes` in parts. A pin saves all that one part trims before any of that is freed, so
-    /// no part trims more data than one step writes.
+    /// no part trims more than [`trim_step_bytes`] of data.
     pub(super) fn for_each_part(
         &self,
         writes: &[WriteOp],
@@ -35,6 +41,7 @@ impl Folder {
             return apply(writes);
         }
         let (mut part, mut trimmed_bytes) = (Vec::new(), 0);
+        let step_bytes = trim_step_bytes(&self.reserve);
         for write in writes {
             let mut rest = write.bytes();
             if write.data().is_some() {
@@ -42,8 +49,8 @@ impl Folder {
                 continue;
             }
             for data in self.image.data_in(write.bytes()) {
-                for piece in pieces(data?, PIECE_BYTES) {
-                    if trimmed_bytes + (piece.end - piece.start) > PIECE_BYTES {
+                for piece in pieces(data?, step_bytes) {
+                    if trimmed_bytes + (piece.end - piece.start) > step_bytes {
                         let before = rest.start..piece.start;
                         part.extend((!before.is_empty()).then(|| WriteOp::zero(before)));
                         apply(&std::mem::take(&mut part))?;
@@ -64,7 +71,7 @@ impl Replica {
         let expect = |more| expect_room(&*self.directory, bytes + more);
         match self.pinned_cuts().is_empty() {
             // A block either fills a hole or is saved. One step more covers any trim.
-            false => expect(unfolded_bytes + self.spill_step_bytes()),
+            false => expect(unfolded_bytes + trim_step_bytes(&self.directory.reserve())),
             true => expect(unfolded_bytes).or_else(|_| {
                 expect(unfolded_bytes.min(self.image.size_bytes() - self.image.allocated_bytes()))
             }),
