@@ -484,12 +484,21 @@ fn a_new_owner_whose_directory_was_copied_while_in_use_forgets_its_record() -> R
         away.roll_back(&copied)?;
         away.start()?;
         // The disk waits if the controller had heard of any write in its epoch.
+        let was_forced = std::cell::Cell::new(false);
         wait_for("the disk to be started", TIMEOUT, || {
             let forced = cluster.operate("disk force-start db");
+            was_forced.set(was_forced.get() || forced.is_ok());
             ensure!(cluster.cli().disk("db")?.epoch > epoch, "{forced:?}");
             Ok(())
         })?;
-        return_with_only_changes(cluster, &id)?;
+        if was_forced.get() {
+            // The old image may have more than an owner that was forced to start, so it is kept and not reused.
+            cluster.wait_until_up()?;
+            return_and_wait(cluster, &id)?;
+            cluster.operate("disk discard-copy db --host ash --kept")?;
+        } else {
+            return_with_only_changes(cluster, &id)?;
+        }
         ensure_returned(cluster, &guest)
     })
 }
