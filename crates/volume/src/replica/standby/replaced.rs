@@ -130,7 +130,7 @@ impl Replica {
         }
         sync_and_evict(&*self.open_or_create(data)?)?;
         let list = self.open_or_create(list)?;
-        list.write_at(&[lines.as_bytes()], list.length()?)?;
+        list.write_at(&[lines.as_bytes()], drop_torn_line(&*list)?)?;
         list.sync()?;
         self.directory.sync()
     }
@@ -139,6 +139,28 @@ impl Replica {
         let name = Path::new(name);
         (self.directory.open(name)?).map_or_else(|| self.directory.create(name), Ok)
     }
+}
+
+/// Cuts off what a power cut has left of a last line, which would spoil the next. Returns the list's length.
+fn drop_torn_line(list: &dyn File) -> io::Result<u64> {
+    let length = list.length()?;
+    let mut end = length;
+    while end > 0 {
+        let start = end.saturating_sub(BLOCK_BYTES);
+        let mut tail = vec![0; in_memory(end - start)];
+        if list.read_at(&mut tail, start).is_err() {
+            break;
+        }
+        let newline = tail.iter().rposition(|byte| *byte == b'\n');
+        end = start + newline.map_or(0, |at| at as u64 + 1);
+        if newline.is_some() {
+            break;
+        }
+    }
+    if end < length {
+        list.set_length(end)?;
+    }
+    Ok(end)
 }
 
 fn find(read: &ReadData, bytes: &ByteRange) -> Option<Bytes> {
