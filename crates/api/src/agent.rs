@@ -191,7 +191,7 @@ pub struct GuestCertificate {
 ///
 /// An agent reports every second, more often while it owns a disk with a standby or a move, and at
 /// once when a move changes phase or a host task ends.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// The agent's version. Every version has this field, so that any report can be refused clearly.
     pub protocol_version: Version,

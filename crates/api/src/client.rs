@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tidewater_ownership::{DiskId, DiskName, HostName, MoveId};
 use tidewater_transport::Security;
 
-use crate::agent::{AgentKey, CasRequest, CasResponse, LocatedRecord, Orders, Receipt, Report};
+use crate::agent::{AgentKey, CasRequest, CasResponse, LocatedRecord, Orders, Receipt};
 use crate::failover::{Controllers, RetryPolicy};
 use crate::operator::*;
 use crate::wire::{AGENT_HEADER, ClientError, ProblemKind};
@@ -69,8 +69,12 @@ impl Client {
         self.0.reconnect();
     }
 
-    /// Sends a host's report to the leader.
-    pub async fn report(&self, host: &HostName, report: &Report) -> ClientResult<Receipt> {
+    /// Sends the leader a host's [`Report`](crate::agent::Report) or [`Heartbeat`](crate::pulse::Heartbeat).
+    pub async fn report(
+        &self,
+        host: &HostName,
+        report: &(impl serde::Serialize + Sync),
+    ) -> ClientResult<Receipt> {
         let path = format!("/v1/agents/{host}/report");
         let began = std::time::Instant::now();
         let answer = self.call(RetryPolicy::Brief, Method::POST, &path, |it| {

@@ -14,6 +14,7 @@ pub mod libvirt;
 pub mod metrics;
 pub mod nova;
 mod operator;
+pub mod pulse;
 pub mod reporting;
 mod resolver;
 pub mod suspension;

@@ -4,8 +4,8 @@
 //!
 //! Suppose that a host has 20 disks whose guests write. Its first report lists each copy whole, in 15 KB. A second later
 //! only their positions, sizes and rates have changed, so the next has 20 rows of [`Figures`], in 1 KB. When one copy
-//! fails, it is listed whole again. A leader that has missed a report asks for every copy. `journal/small-reports.md` has
-//! the measurements.
+//! fails, it is listed whole again. A leader that has missed a report asks for every copy. While nothing but numbers changes,
+//! the host sends a [`Pulse`] in place of each report. `journal/small-reports.md` has the measurements.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use tidewater_ownership::{CopyId, Sequence};
 use tidewater_version::Version;
 
 use crate::agent::{CopyReport, CopyState, Phase, Report, StandbyReport};
+use crate::pulse::{Heartbeat, Pulse};
 
 /// The time between the reports of a host with no moves and no standbys to report on.
 pub const INTERVAL: Duration = Duration::from_secs(1);
@@ -66,30 +67,58 @@ impl Figures {
     }
 }
 
-/// Remembers what the leader has been told of a host's copies.
+/// Remembers what the leader has been told of a host.
 #[derive(Debug, Default)]
-pub struct Abridger(Option<HashMap<CopyId, CopyReport>>);
+pub struct Abridger {
+    copies: Option<HashMap<CopyId, CopyReport>>,
+    /// The last report, without its copies and all that a pulse has.
+    rest: Option<Report>,
+}
 
 impl Abridger {
     /// Makes the next report a full one.
     pub fn forget(&mut self) {
-        self.0 = None;
+        self.copies = None;
+    }
+
+    /// Returns the least that tells the leader all of a full `report`.
+    pub fn heartbeat(&mut self, mut report: Report) -> Heartbeat {
+        self.abridge(&mut report);
+        // The leader acts on each report that has any of these, and not only when they change.
+        let is_calm = report.changed_since.is_some()
+            && takes_figures(&report)
+            && report.copies.is_empty()
+            && report.moves.is_empty()
+            && report.host_tasks.is_empty()
+            && report.differing.is_empty()
+            && report.lost_revocation.is_none();
+        let copies = std::mem::take(&mut report.copies);
+        let mut rest = Report {
+            changed_since: None,
+            ..report.clone()
+        };
+        leave_out_lists(&mut rest);
+        let pulse = Pulse::take_from(&mut rest);
+        let former = self.rest.replace(rest);
+        match is_calm && former == self.rest {
+            true => Heartbeat::Pulse(Box::new(pulse)),
+            false => Heartbeat::Report(Box::new(Report { copies, ..report })),
+        }
     }
 
     /// Leaves out of a full `report` what the last one has said, unless a copy has come or gone, or a full report is due.
-    pub fn abridge(&mut self, report: &mut Report) {
+    fn abridge(&mut self, report: &mut Report) {
         let turn = report.number.wrapping_add(report.incarnation);
-        let known = self.0.as_mut().filter(|known| {
+        let known = self.copies.as_mut().filter(|known| {
             known.len() == report.copies.len()
                 && report.copies.iter().all(|it| known.contains_key(&it.copy))
                 && !turn.is_multiple_of(REPORTS_PER_FULL_REPORT)
         });
         let Some(known) = known else {
-            self.0 = Some((report.copies.iter().map(|it| (it.copy, it.clone()))).collect());
+            self.copies = Some((report.copies.iter().map(|it| (it.copy, it.clone()))).collect());
             return;
         };
-        let takes_figures =
-            (report.standing).is_some_and(|it| it.cluster_version >= Version::FIGURES);
+        let takes_figures = takes_figures(report);
         report.copies.retain(|copy| {
             let Some(before) = known.get_mut(&copy.copy).filter(|it| *it != copy) else {
                 return false;
@@ -104,11 +133,21 @@ impl Abridger {
         });
         report.changed_since = Some(report.number - 1);
         report.health.abridge();
-        report.arrivals.truncate(1);
-        report.addresses.clear();
-        report.deletions.clear();
-        report.handoffs.clear();
+        leave_out_lists(report);
     }
+}
+
+/// Whether every controller reads rows of figures, and pulses.
+fn takes_figures(report: &Report) -> bool {
+    (report.standing).is_some_and(|it| it.cluster_version >= Version::FIGURES)
+}
+
+/// Leaves out the lists that only a full report has.
+fn leave_out_lists(report: &mut Report) {
+    report.arrivals.truncate(1);
+    report.addresses.clear();
+    report.deletions.clear();
+    report.handoffs.clear();
 }
 
 /// How long after a full `report` the next one is due. `is_fleet_large` is the last receipt's `wants_fewer_reports`.

@@ -79,6 +79,13 @@ impl<K: Clone + Eq + Hash, V: Clone> Table<K, V> {
         self.0.get_mut(key).map(Arc::make_mut)
     }
 
+    /// Changes the value under `key`, and returns it apart from the table.
+    pub fn change(&mut self, key: &K, change: impl FnOnce(&mut V)) -> Option<Arc<V>> {
+        let value = self.0.get_mut(key)?;
+        change(Arc::make_mut(value));
+        Some(Arc::clone(value))
+    }
+
     /// The value under `key`, which is first given the default if it has none.
     pub fn entry(&mut self, key: &K) -> &mut V
     where

@@ -3,6 +3,7 @@
 
 use parking_lot::Mutex;
 use tidewater_api::agent::{Receipt, Report};
+use tidewater_api::pulse::Heartbeat;
 use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_ownership::HostName;
 use tidewater_transport::Identity;
@@ -36,7 +37,7 @@ pub(crate) struct Applicant {
 #[derive(Debug)]
 pub(crate) struct WaitingReport {
     pub host: HostName,
-    pub report: Report,
+    pub report: Heartbeat,
     pub reply: oneshot::Sender<IngestResult>,
 }
 
@@ -51,7 +52,11 @@ pub(crate) enum IngestResult {
 
 impl Inbox {
     /// Queues a report, and waits until the ingest task has dealt with it.
-    pub(crate) async fn submit(&self, host: &HostName, report: Report) -> ApiResult<IngestResult> {
+    pub(crate) async fn submit(
+        &self,
+        host: &HostName,
+        report: Heartbeat,
+    ) -> ApiResult<IngestResult> {
         let ((reply, result), host) = (oneshot::channel(), host.clone());
         enqueue(
             &self.waiting,

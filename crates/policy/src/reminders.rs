@@ -25,8 +25,12 @@ pub fn proven_standing(catalog: &Catalog, host: &HostName, report: &Report) -> O
     (issued.proof == standing.proof).then_some(standing)
 }
 
-/// Returns the standing of the registered agent of `host`, unless its `report` has that already.
-pub fn standing_for(catalog: &Catalog, host: &HostName, report: &Report) -> Option<Standing> {
+/// Returns the standing of the registered agent of `host`, unless it has `reported` that already.
+pub fn standing_for(
+    catalog: &Catalog,
+    host: &HostName,
+    reported: Option<Standing>,
+) -> Option<Standing> {
     let entry = catalog.hosts.get(host)?;
     let (directory, tenure) = (entry.directory?, entry.tenure.unwrap_or(0));
     let generation = catalog.generation.as_ref()?;
@@ -34,7 +38,7 @@ pub fn standing_for(catalog: &Catalog, host: &HostName, report: &Report) -> Opti
         last_stop: rollout::last_stop(catalog, host),
         ..generation.standing(host, directory, tenure, generation.cluster_version)
     };
-    (report.standing != Some(standing)).then_some(standing)
+    (reported != Some(standing)).then_some(standing)
 }
 
 /// Whether every host that is up could remind a registry of the cluster's present version.

@@ -35,7 +35,6 @@ fn micros(nanos: u128) -> u64 {
 impl ActivityMeter {
     /// Notes that the leader has answered a report with `stamp`.
     pub(super) fn note_receipt(&mut self, mut stamp: MonotonicTimestamp, now: Instant) {
-        self.unsent = None;
         match self.clock.filter(|(known, _)| known.clock == stamp.clock) {
             Some(known) => {
                 let expected = time_at(known, now).saturating_sub(DRIFT);
@@ -44,9 +43,14 @@ impl ActivityMeter {
                     stamp.micros = stamp.micros.max(micros(expected.as_nanos()));
                 }
             }
-            None => self.period = None,
+            None => (self.period, self.unsent) = (None, None),
         }
         self.clock = Some((stamp, now));
+    }
+
+    /// Notes that the leader has taken the last report in.
+    pub(super) fn note_delivery(&mut self) {
+        self.unsent = None;
     }
 
     /// Returns what belongs in the next report.

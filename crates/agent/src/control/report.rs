@@ -100,9 +100,9 @@ pub(crate) async fn keep_reporting(
         report.runs_vms = *runs_vms.borrow();
         // A leader that has missed a report asks for a full one. Until then, reports stay small, so that a fleet
         // without a leader does not flood the other controllers.
-        abridger.abridge(&mut report);
+        let heartbeat = abridger.heartbeat(report);
         let sent_at = Instant::now();
-        match context.client.report(context.name(), &report).await {
+        match context.client.report(context.name(), &heartbeat).await {
             Ok(receipt) => {
                 activity.note_receipt(receipt.stamp, Instant::now());
                 if std::mem::take(&mut is_failing) || reporter.receipt.is_none() {
@@ -132,6 +132,7 @@ pub(crate) async fn keep_reporting(
                 if !receipt.wants_every_copy {
                     *context.health.verdicts.lock() = receipt.verdicts;
                     context.sessions.note_reported(begun_at);
+                    activity.note_delivery();
                 }
                 for bound in receipt.lag_bounds.values() {
                     context.downlink.observe_lag(bound.seconds, Instant::now());

@@ -3,8 +3,11 @@
 //! Nearly every report says that all is as it was. That is decided once, as the report arrives.
 //! `journal/controller-cost.md` has the reasons and the figures.
 
+use std::collections::BTreeMap;
+
 use imbl::OrdSet;
 use tidewater_api::agent::{CopyReport, Report, StandbyReport};
+use tidewater_api::pulse::Pulse;
 use tidewater_ownership::HostName;
 
 use super::has_point;
@@ -82,13 +85,52 @@ impl Attention {
         report: &Report,
         now: Seconds,
     ) {
-        self.by_date.remove(&(date(previous), host.clone()));
         let has_addresses =
             |it: &HostStatus| report.changed_since.is_some() || it.addresses == report.addresses;
         self.address_changes += u64::from(!previous.is_some_and(has_addresses));
-        match previous.filter(|it| it.is_fresh(now) && is_routine(it, report)) {
+        self.compare_streams(
+            host,
+            previous,
+            &report.standbys,
+            &report.forwarding_demand,
+            now,
+        );
+        if !previous.is_some_and(|it| is_routine(it, report)) {
+            self.draw_to(host);
+        } else if !report.moves.is_empty() {
+            self.for_grants.insert(host.clone());
+        }
+    }
+
+    /// Like [`Attention::compare`], for a pulse.
+    pub(super) fn compare_pulse(
+        &mut self,
+        host: &HostName,
+        previous: &HostStatus,
+        pulse: &Pulse,
+        now: Seconds,
+    ) {
+        self.compare_streams(
+            host,
+            Some(previous),
+            &pulse.standbys,
+            &pulse.forwarding_demand,
+            now,
+        );
+    }
+
+    fn compare_streams(
+        &mut self,
+        host: &HostName,
+        previous: Option<&HostStatus>,
+        standbys: &[StandbyReport],
+        demand: &BTreeMap<HostName, u64>,
+        now: Seconds,
+    ) {
+        self.by_date.remove(&(date(previous), host.clone()));
+        match previous.filter(|it| it.is_fresh(now) && keep_up(it, standbys)) {
             None => self.draw_to(host),
-            Some(previous) if has_same_traffic(previous, report) => {}
+            Some(previous) if has_same_traffic(previous, standbys, demand) => {}
             Some(_) => drop(self.for_grants.insert(host.clone())),
         }
     }
@@ -109,11 +151,19 @@ impl Attention {
     }
 }
 
-/// Whether the host has the same copies in the same states as before, and all its disks' standbys keep up.
+/// Whether the host has the same copies in the same states as before.
 fn is_routine(previous: &HostStatus, report: &Report) -> bool {
     let condition = |it: &CopyReport| (it.open_id, it.state, has_point(it));
     let is_same =
         |now: &CopyReport| previous.copies.get(&now.copy).map(condition) == Some(condition(now));
+    previous.incarnation == report.incarnation
+        && previous.guests == report.guests
+        && (report.changed_since.is_some() || previous.copies.len() == report.copies.len())
+        && report.copies.iter().all(is_same)
+}
+
+/// Whether the host's disks have the same `standbys` as before, and all of those keep up.
+fn keep_up(previous: &HostStatus, standbys: &[StandbyReport]) -> bool {
     let keeps_up = |now: &StandbyReport| {
         let before = previous.standbys.get(&now.copy);
         before.is_some_and(|it| (it.epoch, it.open_id) == (now.epoch, now.open_id))
@@ -122,26 +172,23 @@ fn is_routine(previous: &HostStatus, report: &Report) -> bool {
             && !now.is_limping
             && now.lag_seconds.is_some_and(|it| it <= ROUTINE_LAG_SECONDS)
     };
-    previous.incarnation == report.incarnation
-        && previous.guests == report.guests
-        && (report.changed_since.is_some() || previous.copies.len() == report.copies.len())
-        && report.copies.iter().all(is_same)
-        && previous.standbys.len() == report.standbys.len()
-        && report.standbys.iter().all(keeps_up)
+    previous.standbys.len() == standbys.len() && standbys.iter().all(keeps_up)
 }
 
-/// Whether the host has no moves, and its other streams want within a tenth of what they did.
-fn has_same_traffic(previous: &HostStatus, report: &Report) -> bool {
+/// Whether the host's streams, apart from its moves, want within a tenth of what they did.
+fn has_same_traffic(
+    previous: &HostStatus,
+    standbys: &[StandbyReport],
+    demand: &BTreeMap<HostName, u64>,
+) -> bool {
     let of_standby = |it: &StandbyReport| it.bytes_per_second.saturating_add(it.bytes_remaining);
     let before = (previous.standbys.values().map(of_standby))
         .chain(previous.forwarding_demand.values().copied())
         .fold(0, u64::saturating_add);
-    let now = (report.standbys.iter().map(of_standby))
-        .chain(report.forwarding_demand.values().copied())
+    let now = (standbys.iter().map(of_standby))
+        .chain(demand.values().copied())
         .fold(0, u64::saturating_add);
-    report.moves.is_empty()
-        && previous.forwarding_demand.len() == report.forwarding_demand.len()
-        && before.abs_diff(now) <= before / 10
+    previous.forwarding_demand.len() == demand.len() && before.abs_diff(now) <= before / 10
 }
 
 #[cfg(test)]

@@ -6,14 +6,17 @@ use std::path::PathBuf;
 
 use tidewater_api::Filling;
 use tidewater_api::agent::{
-    AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, Phase, RegistryMark, Report,
-    StandbyReport, System,
+    AgentId, Arrival, CopyReport, CopyState, DifferingReplica, MoveReport, Phase, RegistryMark,
+    Report, StandbyReport, System,
 };
 use tidewater_api::drives::{DriveReport, HUNG, SpaceReport};
+use tidewater_api::pulse::Pulse;
+use tidewater_api::reporting::Figures;
 use tidewater_ownership::{
     AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId, PlainClient,
     RunId,
 };
+use tidewater_registry::Revision;
 
 use super::activities::Activities;
 
@@ -44,6 +47,10 @@ pub struct HostStatus {
     pub undated_since: Option<Seconds>,
     /// Since when this leader has heard this run of the agent without interruption.
     pub up_since: Seconds,
+    /// The version of the host's entry in the registry, against which the report was checked.
+    pub(super) entry: Option<Revision>,
+    /// The first of the report's arrivals.
+    pub newest_arrival: Option<Arrival>,
     pub agent: Option<AgentId>,
     pub addresses: Vec<IpAddr>,
     pub is_shutting_down: bool,
@@ -109,6 +116,24 @@ fn is_plausible(System { kernel, .. }: &System) -> bool {
     kernel.len() <= 64 && (kernel.chars()).all(|it| it.is_ascii_graphic() && !"\"\\".contains(it))
 }
 
+/// The [`HostStatus::undated_since`] of the heartbeat that follows `previous`.
+fn undated_since(
+    previous: Option<&HostStatus>,
+    received: Seconds,
+    measured: Option<Seconds>,
+) -> Option<Seconds> {
+    let unbroken = previous.filter(|it| it.is_up(received));
+    (measured.is_none()).then(|| unbroken.and_then(|it| it.undated_since).unwrap_or(received))
+}
+
+fn apply_figures(copies: &mut HashMap<CopyId, CopyReport>, all: &[Figures]) {
+    for figures in all {
+        if let Some(copy) = copies.get_mut(&figures.0) {
+            figures.apply_to(copy);
+        }
+    }
+}
+
 impl HostStatus {
     /// Whether the guests that the host reports under this disk's name all have a deleted disk of that name.
     pub fn means_namesake(&self, record: &DiskRecord) -> bool {
@@ -133,9 +158,7 @@ impl HostStatus {
                 previous.former_incarnation
             }
         });
-        let undated_since = (previous.as_ref())
-            .filter(|previous| previous.is_up(received))
-            .and_then(|previous| previous.undated_since);
+        let undated_since = undated_since(previous.as_ref(), received, measured);
         let up_since = (previous.as_ref())
             .filter(|it| it.is_up(received) && it.incarnation == report.incarnation)
             .map_or(received, |it| it.up_since);
@@ -154,11 +177,7 @@ impl HostStatus {
             (base.as_mut()).map_or(report.addresses, |base| std::mem::take(&mut base.addresses));
         let mut copies = base.map(|base| base.copies).unwrap_or_default();
         copies.extend(report.copies.into_iter().map(|copy| (copy.copy, copy)));
-        for figures in &report.figures {
-            if let Some(copy) = copies.get_mut(&figures.0) {
-                figures.apply_to(copy);
-            }
-        }
+        apply_figures(&mut copies, &report.figures);
         let since = |disk| awaited.as_ref()?.get(disk).copied();
         let awaiting_since = (copies.values().filter(|copy| copy.awaits_handover))
             .map(|copy| (copy.disk, since(&copy.disk).unwrap_or(received)))
@@ -177,10 +196,10 @@ impl HostStatus {
             snapshot_troubles: snapshot_troubles.map(|copy| copy.copy).collect(),
             received,
             measured,
-            undated_since: measured
-                .is_none()
-                .then(|| undated_since.unwrap_or(received)),
+            undated_since,
             up_since,
+            entry: None,
+            newest_arrival: report.arrivals.into_iter().next(),
             agent: report.agent,
             addresses,
             is_shutting_down: report.is_shutting_down,
@@ -235,6 +254,32 @@ impl HostStatus {
                 .map(|standby| (standby.copy, standby))
                 .collect(),
         }
+    }
+
+    /// Takes in `pulse`, whose `figures` have been taken out of it.
+    pub(super) fn take_in(
+        &mut self,
+        pulse: Pulse,
+        figures: &[Figures],
+        received: Seconds,
+        measured: Option<Seconds>,
+    ) {
+        self.undated_since = undated_since(Some(self), received, measured);
+        if !self.is_up(received) {
+            self.up_since = received;
+        }
+        (self.received, self.measured) = (received, measured);
+        (self.number, self.seen) = (pulse.number, pulse.seen);
+        self.free_bytes = pulse.free_bytes;
+        for (drive, free_bytes) in self.drives.iter_mut().zip(pulse.drives_free_bytes) {
+            drive.free_bytes = free_bytes;
+        }
+        self.forwarded_bytes_per_second = pulse.forwarded_bytes_per_second;
+        self.forwarding_demand = pulse.forwarding_demand;
+        self.activities = std::mem::take(&mut self.activities).add(pulse.activity, measured);
+        apply_figures(&mut self.copies, figures);
+        self.standbys.clear();
+        (self.standbys).extend(pulse.standbys.into_iter().map(|it| (it.copy, it)));
     }
 
     /// Whether this report may call for an alert that does not follow from its copies and standbys. Each such

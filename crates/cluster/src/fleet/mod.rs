@@ -19,6 +19,7 @@ mod libvirt;
 mod obstacles;
 mod pace;
 mod prerequisites;
+mod pulses;
 mod roll_calls;
 mod rollouts;
 mod shortage;
@@ -507,12 +508,18 @@ impl Fleet {
         now - self.hearing.end <= HEARING_SECONDS && now - self.hearing.start >= UP_SECONDS
     }
 
-    /// Applies a report, unless a later one has overtaken it.
-    pub fn apply_report(&mut self, catalog: &Catalog, host: &HostName, mut report: Report) {
+    /// Notes that some host has been heard, and returns the time.
+    fn note_heartbeat(&mut self) -> Seconds {
         let now = self.now();
         if now - std::mem::replace(&mut self.hearing.end, now) > HEARING_SECONDS {
             self.hearing.start = now;
         }
+        now
+    }
+
+    /// Applies a report, unless a later one has overtaken it.
+    pub fn apply_report(&mut self, catalog: &Catalog, host: &HostName, mut report: Report) {
+        let now = self.note_heartbeat();
         let measured = self.date(report.echo, now);
         let previous = self.hosts.get(host);
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
@@ -545,24 +552,36 @@ impl Fleet {
                 pending.outcome = Some(outcome);
             }
         }
-        let (health, is_full) = (
-            self.take_health(catalog, host, &mut report),
-            report.changed_since.is_none(),
-        );
+        let mut health = std::mem::take(&mut report.health);
+        self.mark_late_paths(catalog, host, &mut health, &report.standbys, &report.moves);
+        let is_full = report.changed_since.is_none();
         self.health.observe(catalog, host, health, is_full, now);
         self.index_guests(host, &report.guests);
         self.index_forwarders(&report.forwarders);
         self.apply_copy_reports(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let figures = report.figures.clone();
-        let status = HostStatus::new(report, now, measured, self.hosts.remove(host));
-        self.apply_figures(catalog, host, &status, &figures);
-        self.apply_standby_reports(catalog, host, &status);
-        self.apply_lag_bounds(catalog, host, &status, lag_bounds);
-        self.apply_move_reports(catalog, host, &status);
-        self.attention.enter(catalog, host, Some(&status));
+        let mut status = HostStatus::new(report, now, measured, self.hosts.remove(host));
+        status.entry = catalog.hosts.get(host).map(|it| it.version);
+        self.apply_measurements(catalog, host, &status, &figures, lag_bounds);
         self.hosts.insert(host.clone(), status);
         self.watch_for_laggards(catalog, host);
+    }
+
+    /// Applies what a report and a pulse have in common, once `status` has taken that in.
+    fn apply_measurements(
+        &mut self,
+        catalog: &Catalog,
+        host: &HostName,
+        status: &HostStatus,
+        figures: &[Figures],
+        lag_bounds: BTreeMap<CopyId, LagBound>,
+    ) {
+        self.apply_figures(catalog, host, status, figures);
+        self.apply_standby_reports(catalog, host, status);
+        self.apply_lag_bounds(catalog, host, status, lag_bounds);
+        self.apply_move_reports(catalog, host, status);
+        self.attention.enter(catalog, host, Some(status));
     }
 
     /// The hosts whose last reports have a guest of `disk`, or that have forwarded requests for it since.

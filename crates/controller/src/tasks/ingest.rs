@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use tidewater_api::agent::{Receipt, Report};
+use tidewater_api::agent::{Arrival, Receipt, Report, Standing};
+use tidewater_api::pulse::{Heartbeat, Pulse};
 use tidewater_cluster::State;
 use tidewater_cluster::store::HostEntry;
 use tidewater_ownership::HostName;
 use tidewater_policy::facts::proofs;
-use tidewater_policy::reconciler::wakeups;
+use tidewater_policy::reconciler::{Subject, wakeups};
 use tidewater_policy::{capacity, reminders, roll_call};
 use tokio::time::sleep;
 
@@ -46,10 +47,11 @@ pub(super) fn receive_all(controller: &Controller) {
             reply,
         } = waiting;
         state.take_turns();
-        if reply
-            .send(receive(controller, &mut state, &host, report))
-            .is_err()
-        {
+        let result = match report {
+            Heartbeat::Pulse(pulse) => receive_pulse(controller, &mut state, &host, *pulse),
+            Heartbeat::Report(report) => receive(controller, &mut state, &host, *report),
+        };
+        if reply.send(result).is_err() {
             tracing::debug!(%host, "a host did not wait for the response to its report");
         }
     }
@@ -74,11 +76,15 @@ fn receive(
         || roll_call::forgotten_arrivals(&state.catalog, &report)
             .next()
             .is_some();
-    let arrivals = roll_call::arrivals_for(&state.catalog, host, &report);
+    let arrivals = roll_call::arrivals_for(
+        &state.catalog,
+        host,
+        &report.arrivals,
+        report.changed_since.is_none(),
+    );
     // A waiver ends when its host is heard, unless that host still cannot answer a roll call.
     let ends_waiver = state.catalog.waivers.contains_key(host)
         && (state.fleet.can_date(&report) || !state.current().lacks_receipts(host));
-    let is_filling = !state.catalog.index.uninitialized.is_empty();
     let affected = wakeups::of_report(&state.current(), host, &report);
     let State { catalog, fleet, .. } = state;
     // A report may list only the copies that have changed since an earlier report. If this leader
@@ -92,7 +98,7 @@ fn receive(
     let wants_every_copy = lacks_base && !is_repeat;
     let mut standing = None;
     if !lacks_base {
-        standing = reminders::standing_for(catalog, host, &report);
+        standing = reminders::standing_for(catalog, host, report.standing);
         // The registry may also have forgotten that this directory has lost the name and got it back.
         let has_later_tenure = standing.is_some_and(|own| {
             reminders::proven_standing(catalog, host, &report)
@@ -108,44 +114,79 @@ fn receive(
         if !is_registered || is_entry_outdated || has_later_tenure || ends_waiver {
             return IngestResult::Returned(Box::new(report));
         }
-        if report.space.iter().any(|drive| drive.lacking_bytes > 0) {
-            controller.may_lack_space.add(host);
-        }
-        // Where a drive's copies go depends on the reports.
-        let is_emptying_drive = (catalog.intents.avoiding(host))
-            .any(|it| it.is_active() && it.avoid().is_some_and(|it| it.drive.is_some()));
-        if !fleet.has_heard(host)
-            || is_emptying_drive
-            || report.space.iter().any(|it| !it.arriving.is_empty())
-        {
+        if !fleet.has_heard(host) {
             controller.notify([host]);
         }
         fleet.apply_report(catalog, host, report);
-        controller.agenda.wake(affected);
-        for judged in fleet.health.take_changed() {
-            controller
-                .agenda
-                .wake(wakeups::of_verdict(catalog, &judged));
-        }
+        wake(controller, state, host, affected);
     }
-    let generation = catalog.mark().generation;
-    let lag_bounds = fleet.lag_bounds(host);
-    let stamp = fleet.stamp();
-    let receipt = Receipt {
-        fill_limit: None,
-        stamp,
-        wants_every_copy,
-        generation,
-        wants_fewer_reports: catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX,
-        verdicts: fleet.health.verdicts_for(host),
-        lag_bounds,
-        standing,
-        arrivals,
+    receipt(state, host, wants_every_copy, standing, arrivals)
+}
+
+/// Like [`receive`], for a pulse. That has nothing for the registry, whose entry the last report was checked against.
+fn receive_pulse(
+    controller: &Controller,
+    state: &mut State,
+    host: &HostName,
+    pulse: Pulse,
+) -> IngestResult {
+    let State { catalog, fleet, .. } = &*state;
+    let earlier = fleet.hosts.get(host);
+    let Some(earlier) = earlier.filter(|_| fleet.takes_pulse(catalog, host, &pulse)) else {
+        let is_repeat = earlier
+            .is_some_and(|it| (it.incarnation, it.number) == (pulse.incarnation, pulse.number));
+        return receipt(state, host, !is_repeat, None, Vec::new());
     };
+    let standing = reminders::standing_for(catalog, host, earlier.standing);
+    let arrivals = roll_call::arrivals_for(catalog, host, earlier.newest_arrival.as_slice(), false);
+    let affected = wakeups::of_pulse(&state.current(), host, &pulse);
+    state.fleet.apply_pulse(&state.catalog, host, pulse);
+    wake(controller, state, host, affected);
+    receipt(state, host, false, standing, arrivals)
+}
+
+/// Wakes those whom the heartbeat of `host` that has just been applied concerns.
+fn wake(controller: &Controller, state: &mut State, host: &HostName, affected: Vec<Subject>) {
+    let State { catalog, fleet, .. } = state;
+    let space = fleet.hosts.get(host).map_or(&[][..], |it| &it.space);
+    if space.iter().any(|drive| drive.lacking_bytes > 0) {
+        controller.may_lack_space.add(host);
+    }
+    // Where a drive's copies go depends on the reports.
+    let is_emptying_drive = (catalog.intents.avoiding(host))
+        .any(|it| it.is_active() && it.avoid().is_some_and(|it| it.drive.is_some()));
+    if is_emptying_drive || space.iter().any(|it| !it.arriving.is_empty()) {
+        controller.notify([host]);
+    }
+    controller.agenda.wake(affected);
+    for judged in fleet.health.take_changed() {
+        (controller.agenda).wake(wakeups::of_verdict(catalog, &judged));
+    }
+}
+
+fn receipt(
+    state: &State,
+    host: &HostName,
+    wants_every_copy: bool,
+    standing: Option<Standing>,
+    arrivals: Vec<Arrival>,
+) -> IngestResult {
+    let State { catalog, fleet, .. } = state;
+    let is_filling = !catalog.index.uninitialized.is_empty();
     IngestResult::Answered(Receipt {
         fill_limit: is_filling
             .then(|| capacity::fill_limit(&state.current(), host))
             .flatten(),
-        ..receipt
+        lag_bounds: fleet.lag_bounds(host),
+        stamp: fleet.stamp(),
+        wants_every_copy,
+        generation: catalog.mark().generation,
+        wants_fewer_reports: catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX,
+        verdicts: fleet.health.verdicts_for(host),
+        standing,
+        arrivals,
     })
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,6 +4,7 @@
 
 use tidewater_api::agent::{CopyReport, Report, StandbyReport};
 use tidewater_api::nova::NovaReport;
+use tidewater_api::pulse::Pulse;
 use tidewater_cluster::Cluster;
 use tidewater_cluster::store::{Catalog, CatalogChange, Group};
 use tidewater_ownership::{DiskRecord, HostName};
@@ -72,10 +73,7 @@ pub fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> Vec<Sub
                 .get(&now.copy)
                 .is_none_or(|it| differs(it, now))
     });
-    let standbys = report.standbys.iter().filter(|now| {
-        is_rehoming(&now.disk)
-            || (catalog.disks.get(&now.disk)).is_some_and(|it| may_be_failing(cluster, it, now))
-    });
+    let standbys = report.standbys.iter().filter(|it| is_news(cluster, it));
     let disks = (moves.filter_map(|it| Some(&catalog.moves.get(&it.id)?.disk)))
         .chain(copies.map(|it| &it.disk))
         .chain(standbys.map(|it| &it.disk));
@@ -89,6 +87,16 @@ pub fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> Vec<Sub
     groups
         .chain(has_own_news.then(|| Subject::Host(host.clone())))
         .collect()
+}
+
+/// Like [`of_report`], for a pulse.
+pub fn of_pulse(cluster: &Cluster, host: &HostName, pulse: &Pulse) -> Vec<Subject> {
+    if !cluster.is_up(host) {
+        return all_on(cluster, host).collect();
+    }
+    let standbys = pulse.standbys.iter().filter(|it| is_news(cluster, it));
+    let records = cluster.catalog.records(standbys.map(|it| &it.disk));
+    records.map(|it| Subject::Group(Group::of(it))).collect()
 }
 
 /// The subjects that news from the libvirt service on `host` affects.
@@ -141,14 +149,20 @@ fn differs(before: &CopyReport, now: &CopyReport) -> bool {
     condition(before) != condition(now)
 }
 
+/// Whether an owner's `report` of a standby may call for a step.
+fn is_news(cluster: &Cluster, report: &StandbyReport) -> bool {
+    let record = || cluster.catalog.disks.get(&report.disk);
+    cluster.catalog.index.rehoming.contains(&report.disk)
+        || (!report.caught_up && record().is_some_and(|it| may_be_failing(cluster, it, report)))
+}
+
 /// Whether the owner's `report` may leave a standby of `record` out of service.
 fn may_be_failing(cluster: &Cluster, record: &DiskRecord, report: &StandbyReport) -> bool {
     let mut standbys = record.standby_locations();
-    !report.caught_up
-        && (report.error.is_some()
-            || standbys.any(|at| {
-                !cluster.is_up(&at.host)
-                    || cluster.copy_report(at).is_some_and(|it| it.error.is_some())
-                    || cluster.is_missing(at)
-            }))
+    report.error.is_some()
+        || standbys.any(|at| {
+            !cluster.is_up(&at.host)
+                || cluster.copy_report(at).is_some_and(|it| it.error.is_some())
+                || cluster.is_missing(at)
+        })
 }

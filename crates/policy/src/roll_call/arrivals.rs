@@ -59,13 +59,19 @@ pub fn store_arrivals(
     update
 }
 
-/// Returns the arrivals that `host` is to keep, and that its `report` lacks.
-pub fn arrivals_for(catalog: &Catalog, host: &HostName, report: &Report) -> Vec<Arrival> {
+/// Returns the arrivals that `host` is to keep, and that are not among those `known` to it. Unless that list
+/// `is_complete`, it is told only of newer ones.
+pub fn arrivals_for(
+    catalog: &Catalog,
+    host: &HostName,
+    known: &[Arrival],
+    is_complete: bool,
+) -> Vec<Arrival> {
     let Some(generation) = &catalog.generation else {
         return Vec::new();
     };
-    let known = &report.arrivals[..report.arrivals.len().min(ARRIVALS_MAX)];
-    let newest = known.first().filter(|_| report.changed_since.is_some());
+    let known = &known[..known.len().min(ARRIVALS_MAX)];
+    let newest = known.first().filter(|_| !is_complete);
     let all = &catalog.index.arrivals;
     let last_of = |host: &HostName| all.get(&(catalog.arrivals.get(host)?.0, host.clone()));
     let is_news = |(number, host): &&(u64, HostName)| {

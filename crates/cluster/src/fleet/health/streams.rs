@@ -3,7 +3,7 @@
 //! An owner stops waiting for a sync standby that is far later than its own drive, whatever the cause. That covers
 //! what no counter shows, such as a delay on the path, or a host that is short of processors.
 
-use tidewater_api::agent::Report;
+use tidewater_api::agent::{MoveReport, StandbyReport};
 use tidewater_api::health::{Health, PathHealth, Spread};
 use tidewater_ownership::HostName;
 
@@ -12,16 +12,17 @@ use crate::fleet::Fleet;
 use crate::store::Catalog;
 
 impl Fleet {
-    /// Takes the measurements out of the `report` of `host`, and marks the paths whose far ends are late.
-    pub(crate) fn take_health(
+    /// Marks the paths in the `health` of `host` whose far ends are late.
+    pub(crate) fn mark_late_paths(
         &self,
         catalog: &Catalog,
         host: &HostName,
-        report: &mut Report,
-    ) -> Health {
-        let mut health = std::mem::take(&mut report.health);
-        let standbys = report.standbys.iter().filter(|it| it.is_limping);
-        let moves = report.moves.iter().filter(|it| it.cannot_converge);
+        health: &mut Health,
+        standbys: &[StandbyReport],
+        moves: &[MoveReport],
+    ) {
+        let standbys = standbys.iter().filter(|it| it.is_limping);
+        let moves = moves.iter().filter(|it| it.cannot_converge);
         let late = (standbys.map(|it| (it.disk, it.copy))).chain(moves.map(|it| (it.disk, it.to)));
         let peers = late.filter_map(|(disk, copy)| {
             let record = (catalog.disks.get(&disk)).filter(|it| it.owner.host == *host)?;
@@ -39,7 +40,6 @@ impl Fleet {
                 }),
             }
         }
-        health
     }
 
     /// Whether nothing else is known to make `peer` seem late to `host`.

@@ -91,4 +91,4 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

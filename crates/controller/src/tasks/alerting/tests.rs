@@ -4,6 +4,7 @@ use clap::{Args, FromArgMatches};
 use futures_util::FutureExt;
 use serde_json::{Value, json};
 use tidewater_api::agent::Report;
+use tidewater_api::pulse::Heartbeat;
 use tidewater_cluster::State;
 use tidewater_cluster::fleet::Fleet;
 use tidewater_ownership::{
@@ -19,7 +20,7 @@ use crate::config::Config;
 use crate::controller::Controller;
 use crate::store::Store;
 
-fn host(number: u64) -> HostName {
+pub(crate) fn host(number: u64) -> HostName {
     format!("h{number}").parse().unwrap()
 }
 
@@ -29,7 +30,7 @@ fn registration(number: u64) -> Value {
     json!({"rack": rack, "peer_address": "a:1", "nbd_address": "a:2", "data_directory": "/data"})
 }
 
-fn host_entry(number: u64) -> Value {
+pub(crate) fn host_entry(number: u64) -> Value {
     json!({"registration": registration(number), "protocol_version": 10, "cordoned": false, "needs_proofs": true})
 }
 
@@ -53,7 +54,7 @@ fn record(owner: u64) -> DiskRecord {
 }
 
 /// A leader of this many `hosts` that runs no task, and so applies no report by itself.
-async fn leader(directory: &tempfile::TempDir, hosts: u64) -> Controller {
+pub(crate) async fn leader(directory: &tempfile::TempDir, hosts: u64) -> Controller {
     let store = directory.path().to_str().unwrap();
     let flags = Config::augment_args(clap::Command::new("")).get_matches_from([
         "",
@@ -89,7 +90,7 @@ async fn leader(directory: &tempfile::TempDir, hosts: u64) -> Controller {
 }
 
 /// A report of host `from`, made just now, that its disk's standby is current.
-fn report(controller: &Controller, from: u64) -> Report {
+pub(crate) fn report(controller: &Controller, from: u64) -> Report {
     let (record, stamp) = (record(from / 2 * 2), controller.read(|it| it.fleet.stamp()));
     let at = json!({"epoch": record.epoch, "sequence": 1});
     let (state, standbys) = match from % 2 {
@@ -156,7 +157,7 @@ async fn a_report_that_waits_for_the_leader_is_neither_lag_nor_silence() {
             assert!(
                 controller
                     .inbox
-                    .submit(&host, report)
+                    .submit(&host, Heartbeat::Report(Box::new(report)))
                     .now_or_never()
                     .is_none()
             );
