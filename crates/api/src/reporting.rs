@@ -37,7 +37,18 @@ const REPORTS_PER_FULL_REPORT: u64 = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Figures(pub CopyId, [Sequence; 2], u64, [u64; 3], [u64; 2]);
 
+/// The same, with nothing but numbers.
+pub(crate) type FiguresRow = (u64, [Sequence; 2], u64, [u64; 3], [u64; 2]);
+
 impl Figures {
+    pub(crate) fn row(self) -> FiguresRow {
+        (self.0.0, self.1, self.2, self.3, self.4)
+    }
+
+    pub(crate) fn from_row(row: FiguresRow) -> Self {
+        Self(CopyId(row.0), row.1, row.2, row.3, row.4)
+    }
+
     fn of(copy: &CopyReport) -> Self {
         Self(
             copy.copy,

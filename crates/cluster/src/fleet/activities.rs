@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidewater_api::activity::{self, Activity};
+use tidewater_api::pulse::PackedActivity;
 
 use super::host_status::Seconds;
 
@@ -23,17 +24,49 @@ pub fn shown_period(now: Seconds) -> u64 {
     period_at(now - REPORTING_SECONDS).saturating_sub(1)
 }
 
+/// One period's figures. Most are never looked at, so those of a pulse stay packed until then.
+pub enum Period {
+    Plain(Activity),
+    Packed(PackedActivity, OnceLock<Activity>),
+}
+
+impl Period {
+    pub fn packed(packed: PackedActivity) -> Self {
+        Self::Packed(packed, OnceLock::new())
+    }
+
+    fn number(&self) -> u64 {
+        match self {
+            Self::Plain(activity) => activity.period,
+            Self::Packed(packed, _) => packed.period,
+        }
+    }
+
+    fn activity(&self) -> &Activity {
+        match self {
+            Self::Plain(activity) => activity,
+            Self::Packed(packed, unpacked) => unpacked.get_or_init(|| packed.unpack()),
+        }
+    }
+}
+
+impl std::fmt::Debug for Period {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.activity().fmt(formatter)
+    }
+}
+
 /// A host says nothing about a period in which it was idle, so this also keeps what its silence can be trusted for.
 #[derive(Clone, Debug, Default)]
 pub struct Activities {
-    latest: VecDeque<Arc<Activity>>,
+    latest: VecDeque<Arc<Period>>,
     /// The periods that the host has reported on without a gap. The range ends with the one that was under way.
     known: Option<Range<u64>>,
 }
 
 impl Activities {
     /// Takes in a report. `measured` is its time, unless that is unknown or its agent is too old to measure.
-    pub fn add(mut self, activity: Option<Activity>, measured: Option<Seconds>) -> Self {
+    pub fn add(mut self, activity: Option<Period>, measured: Option<Seconds>) -> Self {
         let Some(period) = measured.map(period_at) else {
             return Self::default();
         };
@@ -41,7 +74,7 @@ impl Activities {
         let unbroken = self.known.filter(|known| period <= known.end + 1);
         self.known = Some(unbroken.map_or(period + 1..period, |it| it.start..it.end.max(period)));
         if let Some(activity) = activity {
-            self.latest.retain(|it| it.period != activity.period);
+            self.latest.retain(|it| it.number() != activity.number());
             self.latest.push_front(Arc::new(activity));
             self.latest.truncate(KEPT);
         }
@@ -60,12 +93,14 @@ impl Activities {
 
     /// Returns the newest figures, if they are recent. They need not cover the same time as another host's.
     pub fn newest(&self, now: Seconds) -> Option<&Activity> {
-        (self.latest.front().map(Arc::as_ref)).filter(|it| it.period >= shown_period(now))
+        let newest = self.latest.front()?;
+        (newest.number() >= shown_period(now)).then(|| newest.activity())
     }
 
     /// Returns the figures for `period`, unless they are unknown or the host was idle.
     pub fn of(&self, period: u64) -> Option<&Activity> {
-        (self.latest.iter().map(Arc::as_ref)).find(|it| it.period == period && self.cover(period))
+        let found = self.latest.iter().find(|it| it.number() == period)?;
+        self.cover(period).then(|| found.activity())
     }
 }
 

@@ -18,7 +18,7 @@ use tidewater_ownership::{
 };
 use tidewater_registry::Revision;
 
-use super::activities::Activities;
+use super::activities::{Activities, Period};
 
 /// A duration, or a time on the fleet's monotonic clock. That clock starts at zero with each
 /// [`Fleet`](crate::fleet::Fleet).
@@ -149,7 +149,8 @@ impl HostStatus {
         mut previous: Option<Self>,
     ) -> Self {
         let activities = (previous.as_mut()).map(|it| std::mem::take(&mut it.activities));
-        let activities = (activities.unwrap_or_default()).add(report.activity, measured);
+        let activities =
+            (activities.unwrap_or_default()).add(report.activity.map(Period::Plain), measured);
         let former_incarnation = previous.as_ref().and_then(|previous| {
             let restarted = previous.incarnation != report.incarnation;
             if restarted {
@@ -276,7 +277,8 @@ impl HostStatus {
         }
         self.forwarded_bytes_per_second = pulse.forwarded_bytes_per_second;
         self.forwarding_demand = pulse.forwarding_demand;
-        self.activities = std::mem::take(&mut self.activities).add(pulse.activity, measured);
+        self.activities =
+            std::mem::take(&mut self.activities).add(pulse.activity.map(Period::packed), measured);
         apply_figures(&mut self.copies, figures);
         self.standbys.clear();
         (self.standbys).extend(pulse.standbys.into_iter().map(|it| (it.copy, it)));

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use serde_json::{Value, json};
-use tidewater_api::activity::{Activity, DiskActivity};
 use tidewater_api::agent::{LagBound, Receipt, Report, Standing};
 use tidewater_api::pulse::{Heartbeat, Pulse};
 use tidewater_api::reporting::Abridger;
@@ -101,11 +100,12 @@ fn change(report: &mut Report, random: &mut fastrand::Rng) {
         (9, _) => report.is_shutting_down = random.bool(),
         (10, _) => report.forwarded_bytes_per_second = random.u64(..99),
         (11, _) => {
-            report.activity = Some(Activity {
-                period: random.u64(..99),
-                disks: [(report.copies[0].disk, DiskActivity::default())].into(),
-                ..Activity::default()
-            });
+            let guests = json!({"counts": [1, 2, random.u64(..)], "bytes": 4, "waiting": 5, "mean_micros": 6,
+                "longest_micros": 7, "waited_micros": 8});
+            let disk = json!({"guests": random.bool().then_some(guests), "causes": {"path": random.u64(..)}});
+            let activity = json!({"period": random.u64(..99), "lacks_processors": random.bool(),
+                "disks": {report.copies[0].disk.to_string(): disk}});
+            report.activity = serde_json::from_value(activity).unwrap();
         }
         (12..16, Some(standby)) => {
             standby.lag_seconds = random.bool().then(|| f64::from(random.u8(..8)) / 2.0);

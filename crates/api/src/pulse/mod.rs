@@ -8,13 +8,15 @@
 //! their standbys. The leader stores those, and has nothing to decide. When a guest disconnects, the list of guests
 //! differs, so the next heartbeat is a report. `journal/pulses.md` has the measurements.
 
+mod packing;
+
 use std::collections::BTreeMap;
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, HostName};
 
-use crate::activity::Activity;
+pub use self::packing::PackedActivity;
 use crate::agent::{LagBound, MonotonicTimestamp, RegistryMark, Report, StandbyReport};
 use crate::health::Health;
 use crate::reporting::Figures;
@@ -48,8 +50,8 @@ pub struct Pulse {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forwarding_demand: BTreeMap<HostName, u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub activity: Option<Activity>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub activity: Option<PackedActivity>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "packing")]
     pub figures: Vec<Figures>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub standbys: Vec<StandbyReport>,
@@ -83,7 +85,7 @@ impl Pulse {
             health: take(&mut report.health),
             forwarded_bytes_per_second: take(&mut report.forwarded_bytes_per_second),
             forwarding_demand: take(&mut report.forwarding_demand),
-            activity: take(&mut report.activity),
+            activity: report.activity.take().map(PackedActivity::new),
             figures: take(&mut report.figures),
             standbys: take(&mut report.standbys),
             lag_bounds: take(&mut report.lag_bounds),
