@@ -13,6 +13,7 @@ use tidewater_ownership::HostName;
 use tidewater_policy::facts::proofs;
 use tidewater_policy::reconciler::{Subject, wakeups};
 use tidewater_policy::{capacity, reminders, roll_call};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::controller::Controller;
@@ -23,14 +24,18 @@ use crate::live_state::lengthy;
 /// three quarters of a second to the lag that is shown (`journal/small-reports.md`).
 const HOSTS_REPORTING_OFTEN_MAX: usize = 500;
 /// Such a fleet's reports are applied this long apart, so that each does not wake a thread whose caches are cold.
-const GATHER_TIME: Duration = Duration::from_millis(2);
+const GATHER_TIME: Duration = Duration::from_millis(4);
+/// Applying a report costs about as much as looking at this many records.
+const ITEMS_PER_REPORT: usize = 16;
+/// So many receipts are sent together, so that a batch from a follower is woken once and not for each.
+const RECEIPTS_AT_ONCE: usize = 128;
 
 /// Runs for as long as the controller does.
 pub(super) async fn run(controller: &Controller) {
     loop {
         controller.inbox.arrived.notified().await;
         let count = controller.inbox.waiting.lock().len();
-        lengthy(count, || receive_all(controller));
+        lengthy(count * ITEMS_PER_REPORT, || receive_all(controller));
         if controller.read(|it| it.catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX) {
             sleep(GATHER_TIME).await;
         }
@@ -40,6 +45,7 @@ pub(super) async fn run(controller: &Controller) {
 pub(super) fn receive_all(controller: &Controller) {
     let mut state = controller.state.write();
     let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
+    let mut answers = Vec::new();
     for waiting in waiting {
         let WaitingReport {
             host,
@@ -51,12 +57,22 @@ pub(super) fn receive_all(controller: &Controller) {
             Heartbeat::Pulse(pulse) => receive_pulse(controller, &mut state, &host, *pulse),
             Heartbeat::Report(report) => receive(controller, &mut state, &host, *report),
         };
-        if reply.send(result).is_err() {
-            tracing::debug!(%host, "a host did not wait for the response to its report");
+        answers.push((reply, result));
+        if answers.len() >= RECEIPTS_AT_ONCE {
+            answer(&mut answers);
         }
     }
     if state.catalog.rollouts.has_hosts_out() {
         controller.rollouts.news.notify_one();
+    }
+    drop(state);
+    answer(&mut answers);
+}
+
+fn answer(answers: &mut Vec<(oneshot::Sender<IngestResult>, IngestResult)>) {
+    for (reply, result) in answers.drain(..) {
+        // A host that has given up no longer wants its receipt.
+        reply.send(result).ok();
     }
 }
 

@@ -22,6 +22,12 @@ use crate::store::RETRY_DELAY;
 /// value is a judgement, and was not measured.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How many transactions are decoded before they queue, together, behind the reports. It is a judgement.
+const TRANSACTIONS_PER_TURN: usize = 32;
+
+/// Decoding and applying one change costs about as much as looking at this many records.
+const ITEMS_PER_CHANGE: usize = 8;
+
 /// Why the catalog no longer follows the registry.
 #[derive(Debug, thiserror::Error)]
 enum Interruption {
@@ -57,7 +63,9 @@ async fn load_and_follow(controller: &Controller) -> Result<(), Interruption> {
                     controller.cached_revision.send_replace(None);
                     return Ok(());
                 }
-                Ok(changes) => lengthy(changes.len(), || apply(controller, changes))?,
+                Ok(changes) => lengthy(changes.len() * ITEMS_PER_CHANGE, || {
+                    apply(controller, changes)
+                })?,
                 Err(error) => {
                     tracing::debug!(%error, "the registry watch ended");
                     return Ok(());
@@ -135,14 +143,31 @@ async fn load(controller: &Controller) -> Result<Watch, Interruption> {
 fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> {
     // Only this task changes the catalog. So it decodes into a copy, and holds nobody up meanwhile.
     let mut catalog = controller.state.view().catalog.clone();
-    for transaction in changes.chunk_by(|change, next| change.revision == next.revision) {
-        let applied = (transaction.iter())
-            .filter_map(|it| catalog.apply(&it.key, it.value.as_deref(), it.revision));
-        let applied: Vec<_> = applied.collect();
-        // This outlasts the writer, so that nobody waits while it is freed.
-        let mut former = catalog.clone();
-        let mut state = controller.state.write();
-        std::mem::swap(&mut state.catalog, &mut former);
+    let transactions = changes.chunk_by(|change, next| change.revision == next.revision);
+    for some in Vec::from_iter(transactions).chunks(TRANSACTIONS_PER_TURN) {
+        let decode = |transaction: &&[Change]| {
+            let applied = (transaction.iter())
+                .filter_map(|it| catalog.apply(&it.key, it.value.as_deref(), it.revision));
+            (Vec::from_iter(applied), catalog.clone())
+        };
+        // This gets the former catalogs, so that nobody waits while they are freed.
+        let mut decoded = Vec::from_iter(some.iter().map(decode));
+        publish(controller, &mut decoded)?;
+        (controller.cached_revision).send_replace(Some(catalog.revision));
+    }
+    Ok(())
+}
+
+/// Swaps each of the catalogs in, and tells those whom its changes concern.
+fn publish(
+    controller: &Controller,
+    decoded: &mut [(Vec<CatalogChange>, Catalog)],
+) -> Result<(), Incompatible> {
+    let mut state = controller.state.write();
+    for (applied, catalog) in decoded {
+        let applied = std::mem::take(applied);
+        state.take_turns();
+        std::mem::swap(&mut state.catalog, catalog);
         if let Some(why) = state.catalog.incompatible.take() {
             // The catalog lacks a part of this transaction, so nothing may be decided from it. Every
             // update expects the generation's version, and with this one it fails.
@@ -180,9 +205,6 @@ fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> 
             }
         }
     }
-    controller
-        .cached_revision
-        .send_replace(Some(catalog.revision));
     Ok(())
 }
 
