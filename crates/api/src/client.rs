@@ -109,11 +109,14 @@ impl Client {
     /// Waits up to about 20 seconds for orders that differ from those with `token`.
     pub async fn orders(&self, host: &HostName, token: Option<u64>) -> ClientResult<Orders> {
         let path = format!("/v1/agents/{host}/orders");
-        self.call(RetryPolicy::Poll, Method::GET, &path, |request| {
+        let patient = self.0.may_be_large_fleet().then_some(true);
+        let policy = patient.map_or(RetryPolicy::Poll, |_| RetryPolicy::LongPoll);
+        self.call(policy, Method::GET, &path, |request| {
             let agent = self.1.as_ref().map(|key| &key.0);
             request
                 .query(&[("token", token)])
                 .query(&[("agent", agent)])
+                .query(&[("patient", patient)])
         })
         .await
     }

@@ -46,6 +46,7 @@ const SWAP_TIMEOUT_MAX: Duration = Duration::from_secs(20);
 const SWAP_MEMORY: Duration = Duration::from_secs(60);
 /// How long a long poll may take. A controller answers one within about 22 seconds.
 const POLL_TIMEOUT: Duration = Duration::from_secs(30);
+const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(wire::LONG_POLL_SECONDS + 8);
 /// A try is abandoned when its controller leaves a health check unanswered for this long.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an operator's request is retried. This outlasts an election, whose duration is measured
@@ -74,6 +75,8 @@ pub(crate) enum RetryPolicy {
     Swap,
     /// One pass, for a long poll: the controller responds only once something has changed.
     Poll,
+    /// Likewise, for a poll that a controller may hold for [`wire::LONG_POLL_SECONDS`].
+    LongPoll,
     /// A try lasts as long as its controller stays healthy, and passes are repeated for long enough
     /// to outlast an election. A change carries a request id, so it is made at most once.
     WaitForLeader,
@@ -174,6 +177,11 @@ impl Controllers {
             true => Some(wanted.max(0.9 * patience.unwrap_or(0.0))),
             false => None,
         };
+    }
+
+    /// Whether no receipt has said that the fleet is small.
+    pub(crate) fn may_be_large_fleet(&self) -> bool {
+        self.patience.lock().is_some()
     }
 
     fn stretched(&self, usual: Duration) -> Duration {
@@ -363,7 +371,9 @@ impl Controllers {
             (RetryPolicy::WaitForLeader, Some(index)) => {
                 self.until_unhealthy(index, HEAD_START).await
             }
-            (RetryPolicy::Poll, _) | (_, None) => std::future::pending().await,
+            (RetryPolicy::Poll | RetryPolicy::LongPoll, _) | (_, None) => {
+                std::future::pending().await
+            }
         }
     }
 
@@ -425,8 +435,9 @@ impl Controllers {
                     self.until_swap_is_overdue(index).await;
                     self.preferred.send_modify(|_| ());
                 }
-                RetryPolicy::Poll => tokio::select! {
-                    () = sleep(POLL_TIMEOUT) => {}
+                RetryPolicy::Poll | RetryPolicy::LongPoll => tokio::select! {
+                    () = sleep(POLL_TIMEOUT), if policy == RetryPolicy::Poll => {}
+                    () = sleep(LONG_POLL_TIMEOUT) => {}
                     _ = preferred.changed() => {}
                     () = self.until_unhealthy(index, BRIEF_TIMEOUT), if is_unwatched => {}
                 },

@@ -25,6 +25,9 @@ pub const NO_RETRY_HEADER: &str = "tidewater-no-retry";
 /// The header and the value of RFC 7240, with which a client asks not to wait for the effects of its order.
 pub const RESPOND_ASYNC: (&str, &str) = ("prefer", "respond-async");
 
+/// For how long a request for orders may be held, if it says that it is `patient`.
+pub const LONG_POLL_SECONDS: u64 = 110;
+
 /// Carries an agent's [`AgentKey`](crate::agent::AgentKey) with a compare-and-swap.
 pub const AGENT_HEADER: &str = "tidewater-agent";
 
