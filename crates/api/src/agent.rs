@@ -491,6 +491,9 @@ pub struct Receipt {
     /// The fleet is so large that a host whose standbys keep up is to report only once a second.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_fewer_reports: bool,
+    /// The host has sent this report straight to the leader of a large fleet, and should prefer another controller.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wants_relaying: bool,
     /// The host's drives and paths that have been found slow. The host repeats these for a later leader.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub verdicts: Vec<SlowVerdict>,

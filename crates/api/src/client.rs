@@ -56,11 +56,12 @@ impl Client {
         }
     }
 
-    /// Brings a client from [`Client::for_host`] back to the controller that it started with, whenever
-    /// that is healthy. It never returns. Without it, each moment of overload would move hosts to the
+    /// Brings a client from [`Client::for_host`] back to its own controller, whenever
+    /// that is healthy. That is the first, unless the leader of a large fleet has sent it to another.
+    /// It never returns. Without it, each moment of overload would move hosts to the
     /// leader, which answers first, and so overload the leader further.
     pub async fn keep_spread(&self) {
-        self.0.keep_returning_to_first().await;
+        self.0.keep_returning_home().await;
     }
 
     /// Makes later requests use new connections, so that each controller's certificate is checked
@@ -83,6 +84,9 @@ impl Client {
         let answer: ClientResult<Receipt> = answer.await;
         let is_fleet_large = answer.as_ref().ok().map(|it| it.wants_fewer_reports);
         self.0.note_answer(began.elapsed(), is_fleet_large);
+        if answer.as_ref().is_ok_and(|it| it.wants_relaying) {
+            self.0.avoid_preferred();
+        }
         answer
     }
 

@@ -55,7 +55,7 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
 /// How long a request is retried while no controller accepts a connection. This allows for a
 /// restart, and still reports a wrong address quickly.
 const RETRY_TIMEOUT_IF_NOT_SENT: Duration = Duration::from_secs(2);
-/// How often a host that has left its first controller checks whether it can return.
+/// How often a host that has left its own controller checks whether it can return.
 const RETURN_INTERVAL: Duration = Duration::from_secs(20);
 /// An operator's request that has had no response for this long is sent again, and then after twice as
 /// long each time, in case only its connection has failed. It is longer than any long poll.
@@ -92,6 +92,8 @@ pub(crate) struct Controllers {
     /// The index of the controller to ask first. Subscribers are also notified when a brief try
     /// times out, which ends the long polls, because they may be waiting on the same controller.
     preferred: watch::Sender<usize>,
+    /// The index of the controller to which a host returns.
+    home: Mutex<usize>,
     /// When a try under [`RetryPolicy::Swap`] last timed out, and the timeout that it had.
     last_slow_swap: Mutex<Option<(Instant, Duration)>>,
     /// By how much the times of a brief try are multiplied, if that is more than one. It is `None` once a receipt has said
@@ -144,6 +146,7 @@ impl Controllers {
             security: security.clone(),
             urls,
             preferred: watch::Sender::new(0),
+            home: Mutex::default(),
             last_slow_swap: Mutex::default(),
             patience: Mutex::new(Some(0.0)),
             repeat_after: REPEAT_AFTER,
@@ -154,16 +157,26 @@ impl Controllers {
         *self.http.lock() = wire::http_client(&self.security);
     }
 
-    /// Prefers the first controller again from time to time, if it is healthy. It never returns.
-    pub(crate) async fn keep_returning_to_first(&self) {
+    /// Chooses another home, if that is the controller which has just answered. The host stays until its new home
+    /// has passed a health check.
+    pub(crate) fn avoid_preferred(&self) {
+        let (mut home, count) = (self.home.lock(), self.urls.len());
+        if *home == *self.preferred.borrow() && count > 1 {
+            *home = (*home + fastrand::usize(1..count)) % count;
+        }
+    }
+
+    /// Prefers the home controller again from time to time, if it is healthy. It never returns.
+    pub(crate) async fn keep_returning_home(&self) {
         loop {
             sleep(RETURN_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
-            if *self.preferred.borrow() == 0 {
+            let home = *self.home.lock();
+            if *self.preferred.borrow() == home {
                 continue;
             }
-            let probe = self.http().get(format!("{}/healthz", self.urls[0]));
+            let probe = self.http().get(format!("{}/healthz", self.urls[home]));
             if exchange(probe.timeout(HEAD_START)).await.is_ok() {
-                self.preferred.send_replace(0);
+                self.preferred.send_replace(home);
             }
         }
     }
@@ -601,6 +614,17 @@ mod tests {
         controllers.note_answer(Duration::from_secs(60), Some(false));
         controllers.note_answer(Duration::from_secs(60), None);
         assert_eq!(head_start().await, 1);
+    }
+
+    #[test]
+    fn a_host_that_is_sent_away_chooses_another_home_once() {
+        let controllers = Controllers::new(&vec![String::new(); 2], &Security::insecure());
+
+        for _ in 0..2 {
+            controllers.avoid_preferred();
+            assert_eq!(*controllers.home.lock(), 1);
+        }
+        assert_eq!(*controllers.preferred.borrow(), 0);
     }
 
     #[tokio::test]

@@ -31,7 +31,7 @@ use crate::controller::{Caller, Controller, Leader};
 
 /// Carries the `ROLE NAME` of the caller for whom a controller forwards a request. It is trusted
 /// only if a controller sent it.
-const CALLER_HEADER: &str = "tidewater-caller";
+pub(super) const CALLER_HEADER: &str = "tidewater-caller";
 /// `SERIAL ISSUED_AT` of that caller's certificate, so that the leader can tell if it is revoked.
 const CERTIFICATE_HEADER: &str = "tidewater-caller-certificate";
 /// That caller's address. It only names the author of an order where there is no TLS, and nothing can be proved.

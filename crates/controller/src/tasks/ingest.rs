@@ -198,6 +198,7 @@ fn receipt(
         wants_every_copy,
         generation: catalog.mark().generation,
         wants_fewer_reports: catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX,
+        wants_relaying: false,
         verdicts: fleet.health.verdicts_for(host),
         standing,
         arrivals,
