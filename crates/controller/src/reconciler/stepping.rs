@@ -1,5 +1,6 @@
 //! The leader's loop that works the agenda off, and commits the steps that it finds.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_cluster::fleet::{Fleet, Unprotected};
@@ -9,7 +10,7 @@ use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_policy::reconciler::Subject;
 use tidewater_policy::reconciler::step::{Note, step};
 use tidewater_registry::Revision;
-use tokio::sync::MutexGuard;
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -124,10 +125,14 @@ pub(super) async fn commit(
     }
     // This fails if the store has gone back, where it might accept what the lost one would have refused.
     controller.catch_up().await?;
-    let mut commits = JoinSet::new();
+    // The parts take turns, so that the registry's other callers never queue behind them all.
+    let (mut commits, turn) = (JoinSet::new(), Arc::new(Mutex::new(())));
     for part in [updates].into_iter().chain(more) {
-        let store = controller.store.clone();
-        commits.spawn(async move { store.commit_all(part, "controller").await });
+        let (store, turn) = (controller.store.clone(), Arc::clone(&turn));
+        commits.spawn(async move {
+            let _turn = turn.lock().await;
+            store.commit_gently(part, "controller").await
+        });
     }
     let (mut latest, mut conflicts) = (Revision::default(), 0);
     while let Some(stored) = commits.join_next().await {

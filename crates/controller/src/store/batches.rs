@@ -13,6 +13,8 @@ use super::Store;
 /// How many transactions one batch of updates, or all claims together, may have in flight. The
 /// value is a judgement, and was not measured.
 pub(crate) const COMMITS_AT_ONCE: usize = 64;
+/// The same for the shared transactions of [`Store::commit_gently`]. With two, a large order took several seconds longer.
+const GENTLE_GROUPS_AT_ONCE: usize = 4;
 
 /// What became of many updates.
 #[derive(Debug, Default)]
@@ -33,7 +35,27 @@ impl Store {
     /// Commits the updates in any order, and drops those that conflict or are held back.
     pub(crate) async fn commit_all(
         &self,
+        updates: Vec<RegistryUpdate>,
+        by: &str,
+    ) -> ApiResult<Stored> {
+        self.commit_in_groups(updates, COMMITS_AT_ONCE, by).await
+    }
+
+    /// Like [`Store::commit_all`], for updates that no guest waits for. etcd answers a read only once it has applied all
+    /// that came before, so this keeps few large transactions in flight.
+    pub(crate) async fn commit_gently(
+        &self,
+        updates: Vec<RegistryUpdate>,
+        by: &str,
+    ) -> ApiResult<Stored> {
+        self.commit_in_groups(updates, GENTLE_GROUPS_AT_ONCE, by)
+            .await
+    }
+
+    async fn commit_in_groups(
+        &self,
         mut updates: Vec<RegistryUpdate>,
+        groups_at_once: usize,
         by: &str,
     ) -> ApiResult<Stored> {
         let mut stored = Stored::default();
@@ -42,8 +64,8 @@ impl Store {
             let groups = group(std::mem::take(&mut updates)).into_iter();
             let (joined, members): (Vec<_>, Vec<_>) =
                 groups.map(|group| (group.joined, group.members)).unzip();
-            for (revision, members) in self.commit_each(joined, by).await?.into_iter().zip(members)
-            {
+            let revisions = self.commit_each(joined, groups_at_once, by).await?;
+            for (revision, members) in revisions.into_iter().zip(members) {
                 match revision {
                     Some(revision) => stored.latest = stored.latest.max(revision),
                     // One member's conflict must not hold up the others.
@@ -51,7 +73,7 @@ impl Store {
                 }
             }
         }
-        for revision in self.commit_each(updates, by).await? {
+        for revision in self.commit_each(updates, COMMITS_AT_ONCE, by).await? {
             match revision {
                 Some(revision) => stored.latest = stored.latest.max(revision),
                 None => stored.conflicts += 1,
@@ -64,13 +86,11 @@ impl Store {
     async fn commit_each(
         &self,
         updates: Vec<RegistryUpdate>,
+        at_once: usize,
         by: &str,
     ) -> ApiResult<Vec<Option<Revision>>> {
         let commits = Vec::from_iter(updates.into_iter().map(|update| self.commit(update, by)));
-        let outcomes: Vec<_> = stream::iter(commits)
-            .buffered(COMMITS_AT_ONCE)
-            .collect()
-            .await;
+        let outcomes: Vec<_> = stream::iter(commits).buffered(at_once).collect().await;
         outcomes.into_iter().collect()
     }
 }
