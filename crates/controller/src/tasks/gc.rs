@@ -11,7 +11,7 @@ use std::time::Duration;
 use imbl::OrdSet;
 use tidewater_cluster::fleet::FRESH_SECONDS;
 use tidewater_cluster::store::{HighWaterMarksEntry, RegistryUpdate};
-use tidewater_cluster::turns::Cursor;
+use tidewater_cluster::turns::{self, Cursor};
 use tidewater_cluster::{Cluster, State};
 use tidewater_ownership::{HostName, Position};
 use tidewater_policy::disks::reclaiming;
@@ -26,6 +26,9 @@ const TICK: Duration = Duration::from_millis(500);
 /// Each host's high-water marks are stored every two minutes. With 2,000 hosts, that is at most 17
 /// registry writes a second.
 const TICKS_PER_HIGH_WATER_MARKS: usize = 240;
+/// When more hosts than this fall silent at once, they take turns too. The leader itself may be behind, and must not make
+/// that worse.
+const SILENT_HOSTS_PER_TICK: usize = 128;
 /// Retired copies and the results of requests are checked for expiry every two seconds.
 const TICKS_PER_RETENTION: usize = 4;
 /// The history is pruned once a minute, because that scans all of it.
@@ -90,11 +93,9 @@ fn due_high_water_marks(controller: &Controller, tick: usize) -> Vec<RegistryUpd
         let in_turn =
             (hosts.skip(tick % TICKS_PER_HIGH_WATER_MARKS)).step_by(TICKS_PER_HIGH_WATER_MARKS);
         let silent = (cluster.fleet.attention).unheard_since(cluster.now - FRESH_SECONDS);
-        due.extend(
-            in_turn
-                .chain(silent.filter(|it| cluster.host_status(it).is_some()))
-                .cloned(),
-        );
+        let silent = Vec::from_iter(silent.filter(|it| cluster.host_status(it).is_some()));
+        let silent = turns::in_turn(&silent, SILENT_HOSTS_PER_TICK, tick).copied();
+        due.extend(in_turn.chain(silent).cloned());
     });
     controller.scan(|cluster| {
         let registered = (due.iter()).filter(|host| cluster.catalog.hosts.contains_key(*host));
