@@ -516,7 +516,9 @@ impl Catalog {
             record.hosts().chain(queued)
         });
         let address = |host| Some(self.hosts.get(host)?.registration.peer_address.clone());
-        hosts
+        // One host is named by every record in its own orders.
+        std::collections::HashSet::<_>::from_iter(hosts)
+            .into_iter()
             .filter_map(|host| Some((host.clone(), address(host)?)))
             .collect()
     }
