@@ -372,15 +372,19 @@ impl Controller {
     /// back gives its place up meanwhile.
     pub(crate) async fn decide_in<T: Serialize + DeserializeOwned>(
         &self,
-        queue: Option<&tokio::sync::Mutex<()>>,
+        queue: Option<&crate::signals::Queue>,
         caller: &Caller,
         decision: impl Fn(&Cluster) -> ApiResult<(RegistryUpdate, T)>,
     ) -> ApiResult<T> {
         let mut place = None;
         let requested_at = Some(self.read(|cluster| cluster.fleet.stamp()));
         let (began, mut conflicts, mut turn) = (Instant::now(), 0, None);
+        let mut has_queued = false;
         while conflicts < CONFLICTS_MAX {
-            self.catch_up().await?;
+            // The catalog has had all that came before this request, and whoever it has queued behind has waited for theirs.
+            if !std::mem::take(&mut has_queued) {
+                self.catch_up().await?;
+            }
             let (mark, (mut update, outcome)) = {
                 let state = self.state.view();
                 let cluster = Cluster {
@@ -416,10 +420,10 @@ impl Controller {
                 pause_for_answer(began, why).await?;
                 continue;
             } else if let Some(queue) = queue.filter(|_| place.is_none()) {
-                place = Some(queue.lock().await);
+                (place, has_queued) = (Some(queue.join().await), true);
                 continue;
             } else if update.takes_room() && turn.is_none() {
-                turn = Some(self.planning.lock().await);
+                (turn, has_queued) = (Some(self.planning.lock().await), true);
                 continue;
             }
             if let (Some(order), Ok(result)) = (&caller.order, &outcome) {

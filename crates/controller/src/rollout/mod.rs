@@ -57,8 +57,8 @@ pub(crate) async fn change(
     (controller.decide_in(Some(&controller.rollouts.changing), caller, decision)).await
 }
 
-/// The right to change rollouts on the leader's own authority. A round keeps it for all its steps, so that it queues only
-/// once behind the requests of hundreds of workers.
+/// The right to change rollouts on the leader's own authority. It goes before the requests of hundreds of workers,
+/// and a round keeps it for all its steps.
 pub(super) struct Turn<'a> {
     controller: &'a Controller,
     _place: MutexGuard<'a, ()>,
@@ -66,7 +66,7 @@ pub(super) struct Turn<'a> {
 
 impl<'a> Turn<'a> {
     pub(super) async fn take(controller: &'a Controller) -> Self {
-        let _place = controller.rollouts.changing.lock().await;
+        let _place = controller.rollouts.changing.jump().await;
         Self { controller, _place }
     }
 
