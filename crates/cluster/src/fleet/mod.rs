@@ -41,7 +41,7 @@ use tidewater_api::reporting::Figures;
 use tidewater_api::{Alert, AlertKind, MoveState, suspension};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskId, DiskName, DiskRecord, HostName, Move, MoveId, MoveStats,
-    Position, Role,
+    Position, Role, Sequence,
 };
 
 pub use self::activities::shown_period;
@@ -159,6 +159,8 @@ pub struct Fleet {
     pub seeding: HashMap<CopyId, DiskId>,
     /// The highest durable position at which this controller knows each copy to have been, by its host.
     high_water_marks: Table<HostName, BTreeMap<CopyId, Position>>,
+    /// The hosts whose standbys must be held against their records again, with their next heartbeats.
+    to_recheck: imbl::HashSet<HostName>,
     /// The disks that may have a standby whose first high-water mark has yet to be stored.
     pub unmarked: OrdSet<DiskId>,
     /// The one-off tasks in each host's orders, by their id.
@@ -267,6 +269,10 @@ pub fn has_point(standby: &CopyReport) -> bool {
     }
 }
 
+fn is_standing_by(copy: &CopyReport) -> bool {
+    copy.state == CopyState::Replica && has_point(copy)
+}
+
 /// Whether `host` owns the disk of the standby in `report`, at the epoch that the report is about.
 fn is_from_owner(catalog: &Catalog, host: &HostName, report: &StandbyReport) -> bool {
     catalog.disks.get(&report.disk).is_some_and(|record| {
@@ -330,6 +336,7 @@ impl Fleet {
             report_asked_at: HashMap::new(),
             seeding_paces: HashMap::new(),
             high_water_marks: Table::default(),
+            to_recheck: imbl::HashSet::new(),
             host_tasks: HashMap::new(),
             cloud: Shared::default(),
             libvirt: Table::default(),
@@ -634,6 +641,16 @@ impl Fleet {
             let Some(record) = catalog.disks.get(&report.disk) else {
                 continue;
             };
+            let last = Position {
+                sequence: Sequence(u64::MAX),
+                ..report.furthest
+            };
+            // Further writes alone could take such a replica into a gap.
+            if is_standing_by(report)
+                && record.overlooks(report.copy, report.epochs.won, last, None)
+            {
+                self.to_recheck.insert(host.clone());
+            }
             let part = record
                 .copies()
                 .find(|(location, _)| location.copy == report.copy && location.host == *host);
@@ -850,8 +867,8 @@ impl Fleet {
         *mark = position.max(*mark);
     }
 
-    /// Applies the `figures` that `status` has taken in. Most are of owners that the leader has seen before, and
-    /// only raise their marks.
+    /// Applies the `figures` that `status` has taken in. Most are of owners and standbys that the leader has seen before,
+    /// under the same records, and only raise their marks.
     fn apply_figures(
         &mut self,
         catalog: &Catalog,
@@ -859,10 +876,16 @@ impl Fleet {
         status: &HostStatus,
         figures: &[Figures],
     ) {
-        let (marks, mut others) = (self.high_water_marks.entry(host), Vec::new());
+        let rechecks = self.to_recheck.contains(host) && self.to_recheck.remove(host).is_some();
+        let copies = status.copies.values().take_while(|_| rechecks);
+        let mut others = Vec::from_iter(copies.filter(|it| is_standing_by(it)));
+        let marks = self.high_water_marks.entry(host);
         for copy in figures.iter().filter_map(|it| status.copies.get(&it.0)) {
             match marks.get_mut(&copy.copy) {
-                Some(mark) if copy.state == CopyState::Serving => *mark = copy.durable.max(*mark),
+                _ if rechecks && is_standing_by(copy) => {}
+                Some(mark) if copy.state == CopyState::Serving || is_standing_by(copy) => {
+                    *mark = copy.durable.max(*mark)
+                }
                 _ => others.push(copy),
             }
         }
@@ -876,6 +899,9 @@ impl Fleet {
         if let Some(gone) = before.filter(|_| after.is_none()) {
             self.unprotected.remove(&gone.id);
         }
+        let others =
+            (after.into_iter().flat_map(DiskRecord::copies)).filter(|it| it.1 != Role::Owner);
+        (self.to_recheck).extend(others.map(|(at, _)| at.host.clone()));
         let old_job = before.and_then(|record| record.moving.as_ref());
         let new_id = after.and_then(|record| Some(record.moving.as_ref()?.id));
         let ended_job = old_job.filter(|job| Some(job.id) != new_id);
@@ -952,6 +978,7 @@ impl Fleet {
             self.roll_calls.remove(host, &status, &[]);
         }
         self.announced_up.remove(host);
+        self.to_recheck.remove(host);
         self.joining.remove(host);
         self.set_libvirt(host, None)
     }

@@ -35,7 +35,7 @@ pub(crate) fn host_entry(number: u64) -> Value {
 }
 
 /// The disk of a host with an even number, whose standby is on the next host.
-fn record(owner: u64) -> DiskRecord {
+pub(crate) fn record(owner: u64) -> DiskRecord {
     let on = |number| CopyLocation {
         host: host(number),
         copy: CopyId(number),

@@ -8,13 +8,15 @@ use tidewater_api::agent::{LagBound, Receipt, Report, Standing};
 use tidewater_api::pulse::{Heartbeat, Pulse};
 use tidewater_api::reporting::Abridger;
 use tidewater_cluster::State;
+use tidewater_ownership::DiskRecord;
+use tidewater_policy::monitoring::events;
 use tidewater_registry::Revision;
 use tidewater_version::Version;
 
 use super::receive_all;
 use crate::controller::Controller;
 use crate::inbox::IngestResult;
-use crate::tasks::alerting::tests::{host, host_entry, leader, report};
+use crate::tasks::alerting::tests::{host, host_entry, leader, record, report};
 
 /// One host, whose guest writes.
 struct Agent {
@@ -209,6 +211,31 @@ async fn a_pulse_is_turned_down_unless_all_is_as_the_last_report_found_it() {
     for (number, event) in events.into_iter().enumerate() {
         assert!(receipt_after(event).await.wants_every_copy, "{number}");
     }
+}
+
+#[tokio::test]
+async fn a_standbys_pulse_is_held_against_its_record_once_that_has_changed() {
+    let directory = tempfile::tempdir().unwrap();
+    let controller = leader(&directory, 2).await;
+    let mut agent = Agent::new(&controller, 1);
+    let mut is_unaccounted_for_after_a_write = || {
+        agent.write(&controller);
+        agent.beat(&controller);
+        controller.read(|it| !it.fleet.roll_calls.unaccounted.is_empty())
+    };
+    assert!(!is_unaccounted_for_after_a_write() && !is_unaccounted_for_after_a_write());
+
+    let smaller = DiskRecord {
+        size_bytes: 0,
+        ..record(0)
+    };
+    let (key, value) = (format!("disk/{}", smaller.id), json!(smaller).to_string());
+    let mut state = controller.state.write();
+    let change = (state.catalog).apply(&key, Some(value.as_bytes()), Revision(2));
+    events::apply_changes(&mut state, Vec::from_iter(change));
+    drop(state);
+
+    assert!(is_unaccounted_for_after_a_write());
 }
 
 #[tokio::test]
