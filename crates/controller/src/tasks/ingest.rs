@@ -53,6 +53,8 @@ pub(super) fn receive_all(controller: &Controller) {
             reply,
         } = waiting;
         state.take_turns();
+        // The leader's loops may all be busy for seconds. If that counted as a pause, they would look at everything again.
+        state.fleet.notice_pause();
         let result = match report {
             Heartbeat::Pulse(pulse) => receive_pulse(controller, &mut state, &host, *pulse),
             Heartbeat::Report(report) => receive(controller, &mut state, &host, *report),
