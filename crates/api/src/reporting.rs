@@ -31,6 +31,8 @@ const CALM_LAG_BOUND_SECONDS: f64 = 3.0;
 /// One report in this many lists every copy, because the leader ignores a copy that is reported
 /// before it has the disk's record. The number is a judgement.
 const REPORTS_PER_FULL_REPORT: u64 = 32;
+/// The same in a large fleet, where a full report costs the leader as much as ten pulses.
+const REPORTS_PER_FULL_REPORT_IF_LARGE: u64 = 128;
 
 /// What every write changes of a copy. Its parts are the [`CopyReport`]'s `copy`, the sequences of `durable` and
 /// `furthest`, `allocated_bytes`, the rates of bytes, writes and flushes, and the times of the point and the common point.
@@ -84,6 +86,8 @@ pub struct Abridger {
     copies: Option<HashMap<CopyId, CopyReport>>,
     /// The last report, without its copies and all that a pulse has.
     rest: Option<Report>,
+    /// The last receipt's `wants_fewer_reports`.
+    pub is_fleet_large: bool,
 }
 
 impl Abridger {
@@ -120,10 +124,14 @@ impl Abridger {
     /// Leaves out of a full `report` what the last one has said, unless a copy has come or gone, or a full report is due.
     fn abridge(&mut self, report: &mut Report) {
         let turn = report.number.wrapping_add(report.incarnation);
+        let period = match self.is_fleet_large {
+            true => REPORTS_PER_FULL_REPORT_IF_LARGE,
+            false => REPORTS_PER_FULL_REPORT,
+        };
         let known = self.copies.as_mut().filter(|known| {
             known.len() == report.copies.len()
                 && report.copies.iter().all(|it| known.contains_key(&it.copy))
-                && !turn.is_multiple_of(REPORTS_PER_FULL_REPORT)
+                && !turn.is_multiple_of(period)
         });
         let Some(known) = known else {
             self.copies = Some((report.copies.iter().map(|it| (it.copy, it.clone()))).collect());

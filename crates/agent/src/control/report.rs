@@ -73,7 +73,6 @@ pub(crate) async fn keep_reporting(
     let mut abridger = Abridger::default();
     let mut is_failing = false;
     let (mut lacked, mut hurry_until) = (0, Instant::now());
-    let mut wants_fewer_reports = false;
     loop {
         positions.raise(&reporter.host).await;
         let begun_at = Instant::now();
@@ -86,7 +85,7 @@ pub(crate) async fn keep_reporting(
         let awaits_point = lacking > 0 && Instant::now() < hurry_until;
         let interval = match awaits_point || has_held_failover(&reporter.host) {
             true => FAILOVER_INTERVAL,
-            false => interval(&report, wants_fewer_reports),
+            false => interval(&report, abridger.is_fleet_large),
         };
         if addresses.borrow().has_changed() || reporter.receipt.is_none() {
             abridger.forget();
@@ -127,7 +126,7 @@ pub(crate) async fn keep_reporting(
                 let raise = |known: &mut Option<_>| known.replace(version) != Some(version);
                 context.cluster_version.send_if_modified(raise);
                 context.drives.learn_fill_limit(receipt.fill_limit);
-                wants_fewer_reports = receipt.wants_fewer_reports;
+                abridger.is_fleet_large = receipt.wants_fewer_reports;
                 // A leader that has not taken the report in has not learnt the earlier verdicts either.
                 if !receipt.wants_every_copy {
                     *context.health.verdicts.lock() = receipt.verdicts;
