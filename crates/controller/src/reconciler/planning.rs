@@ -232,11 +232,18 @@ fn gather(
     (input, is_sample)
 }
 
-/// Puts each source's decisions of a large round together, so that it gets new orders once and not for each disk.
+/// Puts each source's decisions of a large round together, so that it gets new orders once and not for each disk. But
+/// the admissions come first, so that no link waits while thousands of queued moves are stored.
 fn gather_by_source(plan: &mut Plan) {
     if plan.decisions.len() > DECISIONS_AT_ONCE {
         let sources = HashMap::<_, _>::from_iter(plan.disks.iter().map(|it| (it.id, &it.owner)));
-        (plan.decisions).sort_by_cached_key(|group| sources.get(&group.first()?.disk).copied());
+        plan.decisions.sort_by_cached_key(|group| {
+            let only_queues = !group.iter().any(|it| it.steps.contains(&Step::Admit));
+            (
+                only_queues,
+                group.first().and_then(|it| sources.get(&it.disk).copied()),
+            )
+        });
     }
 }
 
