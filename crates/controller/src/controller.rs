@@ -192,6 +192,37 @@ impl Caller {
         !self.request.is_some_and(is_stored) && !self.may_have_lost_result(cluster)
     }
 
+    /// Adds to `update` the request's `outcome`, and its order if that is carried out.
+    pub(crate) fn record<T: Serialize>(
+        &self,
+        mut update: RegistryUpdate,
+        outcome: &ApiResult<T>,
+    ) -> ApiResult<RegistryUpdate> {
+        let result = match outcome {
+            Ok(result) => Ok(serde_json::to_value(result).map_err(ApiError::invalid)?),
+            Err(refusal) => Err(refusal.0.clone()),
+        };
+        if let (Some(order), Ok(result)) = (&self.order, &result) {
+            update = order.add_to(update, result);
+        }
+        let Some(id) = &self.request else {
+            return Ok(update);
+        };
+        let entry = RequestEntry {
+            at: Timestamp::now(),
+            result,
+            digest: self.digest.clone(),
+        };
+        Ok(update.replace(id, None, &entry))
+    }
+
+    /// Notes that the update from [`Caller::record`], which was decided at `mark`, has been committed.
+    pub(crate) fn note_stored(&self, mark: RegistryMark) {
+        self.order.iter().for_each(|order| order.set_recorded());
+        self.decided_at.get_or_init(|| mark);
+        self.has_result.get_or_init(|| ());
+    }
+
     /// Whether the registry may have forgotten an earlier try, which must not be repeated.
     fn may_have_lost_result(&self, cluster: &Cluster) -> bool {
         self.is_retry && !self.is_idempotent && cluster.catalog.may_lack_result(self.first_mark)
@@ -372,7 +403,7 @@ impl Controller {
     /// back gives its place up meanwhile.
     pub(crate) async fn decide_in<T: Serialize + DeserializeOwned>(
         &self,
-        queue: Option<&crate::signals::Queue>,
+        queue: Option<&tokio::sync::Mutex<()>>,
         caller: &Caller,
         decision: impl Fn(&Cluster) -> ApiResult<(RegistryUpdate, T)>,
     ) -> ApiResult<T> {
@@ -385,7 +416,7 @@ impl Controller {
             if !std::mem::take(&mut has_queued) {
                 self.catch_up().await?;
             }
-            let (mark, (mut update, outcome)) = {
+            let (mark, (update, outcome)) = {
                 let state = self.state.view();
                 let cluster = Cluster {
                     requested_at,
@@ -420,34 +451,15 @@ impl Controller {
                 pause_for_answer(began, why).await?;
                 continue;
             } else if let Some(queue) = queue.filter(|_| place.is_none()) {
-                (place, has_queued) = (Some(queue.join().await), true);
+                (place, has_queued) = (Some(queue.lock().await), true);
                 continue;
             } else if update.takes_room() && turn.is_none() {
                 (turn, has_queued) = (Some(self.planning.lock().await), true);
                 continue;
             }
-            if let (Some(order), Ok(result)) = (&caller.order, &outcome) {
-                update = order.add_to(update, &serde_json::to_value(result).unwrap_or_default());
-            }
-            if let Some(id) = &caller.request {
-                let outcome = match &outcome {
-                    Ok(result) => Ok(serde_json::to_value(result).map_err(ApiError::invalid)?),
-                    Err(refusal) => Err(refusal.0.clone()),
-                };
-                update = update.replace(
-                    id,
-                    None,
-                    &RequestEntry {
-                        at: Timestamp::now(),
-                        result: outcome,
-                        digest: caller.digest.clone(),
-                    },
-                );
-            }
+            let update = caller.record(update, &outcome)?;
             if let Some(revision) = self.store.commit(update, &caller.name).await? {
-                caller.order.iter().for_each(|order| order.set_recorded());
-                caller.decided_at.get_or_init(|| mark);
-                caller.has_result.get_or_init(|| ());
+                caller.note_stored(mark);
                 self.reach(revision).await?;
                 return outcome;
             }

@@ -19,6 +19,12 @@ struct Progress<T> {
     last: Option<(u64, T)>,
 }
 
+impl<T: Clone> Default for SharedCheck<T> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl<T: Clone> SharedCheck<T> {
     pub(crate) fn new() -> Self {
         let (begun, last) = (0, None);

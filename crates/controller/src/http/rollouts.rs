@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 use super::agents::POLL_SECONDS;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
-use crate::rollout::{change, dry_run, inspect_if_failed};
+use crate::rollout::{change, change_turn, dry_run, inspect_if_failed};
 
 /// The worker that a host is when it patches itself.
 const OWN_SCRIPT: &str = "its own script";
@@ -86,6 +86,18 @@ async fn show_rollout(
 
 fn show(controller: &Controller, id: &str, brief: bool) -> ApiResult<Rollout> {
     controller.scan(|cluster| rollout::show(cluster, id, brief))
+}
+
+/// Like [`show`], but the hundreds of workers that may ask at once share the work.
+async fn show_to_worker(controller: &Controller, id: &str, brief: bool) -> ApiResult<Rollout> {
+    if brief {
+        let own = async { (id.to_owned(), show(controller, id, true)) };
+        let (of, answer) = controller.rollouts.answers.share(own).await;
+        if of == id {
+            return answer;
+        }
+    }
+    show(controller, id, brief)
 }
 
 async fn await_rollout(
@@ -216,7 +228,9 @@ async fn take_host(
     Json(request): Json<TakeHost>,
 ) -> Reply<Rollout> {
     take(&controller, &caller, &id, &host, &request).await?;
-    show(&controller, &id, query.brief).map(Json)
+    show_to_worker(&controller, &id, query.brief)
+        .await
+        .map(Json)
 }
 
 async fn take(
@@ -233,9 +247,15 @@ async fn take(
         cluster.fleet.has_long_listened() || is_known()
     })
     .await;
-    let command = change(controller, caller, id, |cluster, draft| {
-        let hindrance = || views::describe_obstacles(cluster, host).join("; ");
-        draft.take(host, request, facts(cluster, draft.stored, host), hindrance)
+    let (name, request) = (host.clone(), request.clone());
+    let command = change_turn(controller, caller, id, host, move |cluster, draft| {
+        let hindrance = || views::describe_obstacles(cluster, &name).join("; ");
+        draft.take(
+            &name,
+            &request,
+            facts(cluster, draft.stored, &name),
+            hindrance,
+        )
     });
     command.await
 }
@@ -255,7 +275,9 @@ async fn finish_host(
         it.turn(&host).stage != Stage::Patched || !cluster.is_up(&host)
     })
     .await;
-    show(&controller, &id, query.brief).map(Json)
+    show_to_worker(&controller, &id, query.brief)
+        .await
+        .map(Json)
 }
 
 async fn finish(
@@ -268,8 +290,9 @@ async fn finish(
     if request.failure.is_none() {
         inspect_if_failed(controller, id, host).await?;
     }
-    let command = change(controller, caller, id, |cluster, draft| {
-        draft.finish(host, request, &facts(cluster, draft.stored, host))
+    let (name, request) = (host.clone(), request.clone());
+    let command = change_turn(controller, caller, id, host, move |cluster, draft| {
+        draft.finish(&name, &request, &facts(cluster, draft.stored, &name))
     });
     command.await
 }

@@ -9,6 +9,7 @@ mod scheduler;
 mod search;
 mod speeds;
 mod steering;
+mod workers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use self::inspection::Inspector;
 pub(crate) use self::inspection::inspect_if_failed;
 use self::scheduler::Scheduler;
 pub(crate) use self::steering::dry_run;
+pub(crate) use self::workers::{Request, change_turn};
 use crate::controller::{Caller, Controller};
 use crate::store::RETRY_DELAY;
 
@@ -57,8 +59,8 @@ pub(crate) async fn change(
     (controller.decide_in(Some(&controller.rollouts.changing), caller, decision)).await
 }
 
-/// The right to change rollouts on the leader's own authority. It goes before the requests of hundreds of workers,
-/// and a round keeps it for all its steps.
+/// The right to change rollouts on the leader's own authority. A round keeps it for all its steps, so that it queues only
+/// once behind the requests of hundreds of workers.
 pub(super) struct Turn<'a> {
     controller: &'a Controller,
     _place: MutexGuard<'a, ()>,
@@ -66,7 +68,7 @@ pub(super) struct Turn<'a> {
 
 impl<'a> Turn<'a> {
     pub(super) async fn take(controller: &'a Controller) -> Self {
-        let _place = controller.rollouts.changing.jump().await;
+        let _place = controller.rollouts.changing.lock().await;
         Self { controller, _place }
     }
 
