@@ -11,7 +11,6 @@ mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::Arc;
 
 use tidewater_api::health::{
     DriveHealth, Health, HostPart, Outage, PathHealth, SlowVerdict, Spread, Symptom,
@@ -22,6 +21,7 @@ use tidewater_planner::DriveKey;
 use self::peers::{DrivePeers, Flow, PathPeers, Sign};
 use self::rule::{Case, Common, Company, Evidence};
 use super::host_status::{Seconds, UP_SECONDS};
+use crate::shared::Table;
 
 /// What the judge must know of the hosts' places.
 pub(crate) trait Network {
@@ -37,7 +37,9 @@ pub(crate) trait Network {
 pub struct Judge {
     /// For how long something must be found slow before it gets a verdict. Without this, nothing does.
     pub patience: Option<Seconds>,
-    shares: imbl::OrdMap<HostName, Arc<Share>>,
+    shares: Table<HostName, Share>,
+    /// The hosts that have a share, in the order in which they are checked for silence.
+    hosts: imbl::OrdSet<HostName>,
     /// The last host that was checked for silence. Each report checks the next.
     swept: Option<HostName>,
     drives: DrivePeers,
@@ -97,6 +99,7 @@ impl Judge {
         self.forget_if_silent(host, now);
         let old = self.withdraw(host).unwrap_or_else(|| {
             self.inherit(network, host, &health.verdicts, now);
+            self.hosts.insert(host.clone());
             Share {
                 heard_since: now,
                 ..Share::default()
@@ -131,7 +134,7 @@ impl Judge {
             let evidence = rule::weigh_drive(drive, self.drives.median_beside(drive));
             findings.insert(HostPart::Drive(drive.drive), evidence);
         }
-        self.shares.insert(host.clone(), Arc::new(share));
+        self.shares.insert(host.clone(), share);
         self.decide(network, host, &findings, now);
         keep_unless_empty(&mut self.outages, host, health.outages);
         keep_unless_empty(&mut self.unreached, host, health.unreached);
@@ -255,7 +258,7 @@ impl Judge {
     fn withdraw(&mut self, host: &HostName) -> Option<Share> {
         let share = self.shares.remove(host)?;
         self.count(&share, Sign::Minus);
-        Some(Arc::unwrap_or_clone(share))
+        Some(share)
     }
 
     fn count(&mut self, share: &Share, sign: Sign) {
@@ -271,7 +274,7 @@ impl Judge {
 
     fn sweep(&mut self, now: Seconds) {
         let after = self.swept.take().map_or(Unbounded, Excluded);
-        self.swept = (self.shares.range((after, Unbounded)).next()).map(|it| it.0.clone());
+        self.swept = self.hosts.range((after, Unbounded)).next().cloned();
         if let Some(host) = self.swept.clone() {
             self.forget_if_silent(&host, now);
         }
@@ -281,6 +284,7 @@ impl Judge {
     fn forget_if_silent(&mut self, host: &HostName, now: Seconds) {
         if (self.shares.get(host)).is_some_and(|it| now - it.heard_at >= UP_SECONDS) {
             self.withdraw(host);
+            self.hosts.remove(host);
             self.outages.remove(host);
             self.unreached.remove(host);
             if (self.cases.remove(host)).is_some_and(|it| it.values().any(Case::is_judged)) {
