@@ -47,6 +47,8 @@ enum Place {
     Outside(outside::Options),
     /// Adds hosts that store nothing to a running cluster, until it is interrupted.
     Light(light::Options),
+    /// Gives such hosts their disks, and evacuates some of them.
+    AmongLight(light::apart::Options),
     /// Patches a fleet that a file describes, in the model or with real agents.
     #[command(subcommand)]
     Rollout(rollout::Command),
@@ -65,6 +67,7 @@ async fn main() -> Result<()> {
         Place::Run(options) => local::run(&options, load, &figures).await?,
         Place::Outside(options) => outside::run(&options, load, &figures).await?,
         Place::Light(options) => drop(light::start(&options, load).await?.join_all().await),
+        Place::AmongLight(options) => light::apart::run(&options, load, &figures).await?,
         Place::Rollout(command) => rollout::perform(command, load.seed, &figures)?,
     }
     ensure!(

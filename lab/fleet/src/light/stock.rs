@@ -5,7 +5,6 @@ use anyhow::{Context, Result};
 use tidewater_api::AddStandby;
 use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, HostName};
 use tidewater_registry::Transaction;
-use tidewater_rig::Cluster;
 use tidewater_transport::Security;
 
 use super::HOSTS_PER_RACK;
@@ -15,20 +14,16 @@ use crate::population::{Population, STANDBY_STRIDE, Tenant, for_each, until};
 /// The controllers catch up after each so many hosts' disks.
 const HOSTS_AT_ONCE: usize = 100;
 
-/// Gives each of `hosts` its disks, and one disk in [`STANDBY_STRIDE`] a standby in another rack.
+/// Gives each of `hosts` its disks, and one disk in [`STANDBY_STRIDE`] a standby in another rack. The `store` admits
+/// only a `controller`.
 pub(crate) async fn stock(
     population: &mut Population,
-    cluster: &Cluster,
+    store: &str,
+    controller: &Security,
     hosts: &[HostName],
 ) -> Result<()> {
-    let tls = match cluster.authority() {
-        Some(_) => Security::load(cluster.issue("controller", "stock")?)?.store_client_config(),
-        None => None,
-    };
-    let (client, registry) = (
-        population.client.clone(),
-        tidewater_registry::open(&cluster.store(), tls).await?,
-    );
+    let client = population.client.clone();
+    let registry = tidewater_registry::open(store, controller.store_client_config()).await?;
     let first = population.disks_for(&hosts[..1])?.swap_remove(0);
     client.create_disk(&first).await?;
     client
