@@ -44,12 +44,17 @@ impl Controller {
         };
         let (mut keys, versions): (Vec<_>, Vec<_>) = versions.into_iter().unzip();
         keys.push(HEAD.to_owned());
+        let began = std::time::Instant::now();
         let entries = self.store.registry.get_each(&keys).await?.into_iter();
+        let read = began.elapsed();
         let mut stored = Vec::from_iter(entries.flatten().map(|entry| entry.version));
-        if stored.pop() >= Some(known) && stored == versions {
-            self.expect_run(&generation).await
-        } else {
-            self.catch_up().await
-        }
+        let is_cached = stored.pop() >= Some(known) && stored == versions;
+        let outcome = match is_cached {
+            true => self.expect_run(&generation).await,
+            false => self.catch_up().await,
+        };
+        let [read_micros, micros] = [read, began.elapsed()].map(|it| it.as_micros());
+        tracing::debug!(read_micros, micros, is_cached, "a disk is current");
+        outcome
     }
 }
