@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use tidewater_api::wire::RESPOND_ASYNC;
 use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
@@ -20,6 +21,7 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
+use crate::live_state::lengthy;
 use crate::reconciler::planning::{act, act_now, forecast};
 
 /// How long the loops get to make the moves of a large evacuation. It is twice what 6,000 have needed.
@@ -61,10 +63,11 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
 /// One evacuation.
 #[utoipa::path(get, path = "/v1/evacuations/{id}", tag = "evacuations", params(("id" = String, Path)),
     responses((status = OK, body = Evacuation)))]
-async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> Reply<Evacuation> {
+async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> ApiResult<Response> {
     controller.catch_up().await?;
     controller.await_move_stats().await;
-    show(&controller, &id).await
+    let shown = show(&controller, &id).await?;
+    Ok(lengthy(shown.moves.len(), || shown.into_response()))
 }
 
 async fn show(controller: &Controller, id: &str) -> Reply<Evacuation> {
