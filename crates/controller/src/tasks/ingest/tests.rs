@@ -190,7 +190,8 @@ fn store(controller: &Controller, key: &str, value: Option<Value>) {
 #[tokio::test]
 async fn a_pulse_is_turned_down_unless_all_is_as_the_last_report_found_it() {
     let waiver = json!(tidewater_cluster::store::Waiver::UntilHeard);
-    let events: [&dyn Fn(&Controller, &mut Agent); 6] = [
+    type Event<'a> = &'a dyn Fn(&Controller, &mut Agent);
+    let events: [Event; 6] = [
         &|it, _| store(it, "host/h0", None),
         &|it, _| store(it, "host/h0", Some(host_entry(40))),
         &|it, _| store(it, "waiver/h0", Some(waiver.clone())),
