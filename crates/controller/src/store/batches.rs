@@ -60,7 +60,7 @@ impl Store {
     ) -> ApiResult<Stored> {
         let mut stored = Stored::default();
         updates.retain(|update| update.why_held_back().is_none());
-        if updates.len() > COMMITS_AT_ONCE.min(4 * groups_at_once) {
+        if updates.len() > COMMITS_AT_ONCE {
             let groups = group(std::mem::take(&mut updates)).into_iter();
             let (joined, members): (Vec<_>, Vec<_>) =
                 groups.map(|group| (group.joined, group.members)).unzip();
