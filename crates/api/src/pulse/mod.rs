@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, HostName};
 
 pub use self::packing::PackedActivity;
-use crate::agent::{LagBound, MonotonicTimestamp, RegistryMark, Report, StandbyReport};
+use crate::agent::{AgentId, LagBound, MonotonicTimestamp, RegistryMark, Report, StandbyReport};
 use crate::health::Health;
 use crate::reporting::Figures;
 
@@ -36,6 +36,8 @@ pub enum Heartbeat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "they are described there")]
 pub struct Pulse {
+    /// The [`Pulse::digest_of`] the report's agent. A clone can have its original's incarnation and numbers.
+    pub agent: u64,
     pub incarnation: u64,
     pub number: u64,
     pub echo: Option<(MonotonicTimestamp, u64)>,
@@ -71,9 +73,20 @@ impl Pulse {
         Some(pulse)
     }
 
+    /// Sums up what the registry tells agents apart by.
+    pub fn digest_of(agent: Option<&AgentId>) -> u64 {
+        let parts = agent.map(|it| [Some(it.directory), Some(it.boot), it.machine, it.lock]);
+        let parts = parts
+            .unwrap_or_default()
+            .map(|it| it.unwrap_or(0).to_le_bytes());
+        let hash = blake3::hash(parts.as_flattened());
+        (hash.as_bytes().first_chunk()).map_or(0, |it| u64::from_le_bytes(*it))
+    }
+
     /// Takes these fields out of `report`, and leaves their defaults.
     pub(crate) fn take_from(report: &mut Report) -> Self {
         Self {
+            agent: Self::digest_of(report.agent.as_ref()),
             incarnation: report.incarnation,
             number: take(&mut report.number),
             echo: take(&mut report.echo),

@@ -18,6 +18,7 @@ impl Fleet {
         let follows = |status: &super::HostStatus| {
             status.incarnation == pulse.incarnation
                 && status.number.checked_add(1) == Some(pulse.number)
+                && Pulse::digest_of(status.agent.as_ref()) == pulse.agent
                 && status.received >= self.generation_since
                 && (catalog.hosts.get(host)).is_some_and(|it| Some(it.version) == status.entry)
         };

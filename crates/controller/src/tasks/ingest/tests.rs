@@ -191,7 +191,17 @@ fn store(controller: &Controller, key: &str, value: Option<Value>) {
 async fn a_pulse_is_turned_down_unless_all_is_as_the_last_report_found_it() {
     let waiver = json!(tidewater_cluster::store::Waiver::UntilHeard);
     type Event<'a> = &'a dyn Fn(&Controller, &mut Agent);
-    let events: [Event; 6] = [
+    let events: [Event; 7] = [
+        // A clone's first report is lost, and the leader has its original's under that number.
+        &|_, clone| {
+            clone.report.agent = Some(Default::default());
+            clone
+                .report
+                .agent
+                .iter_mut()
+                .for_each(|it| it.machine = Some(2));
+            let _lost = clone.abridger.heartbeat(clone.report.clone());
+        },
         &|it, _| store(it, "host/h0", None),
         &|it, _| store(it, "host/h0", Some(host_entry(40))),
         &|it, _| store(it, "waiver/h0", Some(waiver.clone())),
