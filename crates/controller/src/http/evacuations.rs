@@ -24,7 +24,7 @@ use crate::controller::{Caller, Controller};
 use crate::live_state::lengthy;
 use crate::reconciler::planning::{act, act_now, forecast};
 
-/// How long the loops get to make the moves of a large evacuation. It is twice what 6,000 have needed.
+/// How long the loops get to make the next host's moves in a large evacuation. It is a judgement.
 const MOVES_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) fn routes() -> Routes {
@@ -238,15 +238,20 @@ async fn await_moves(controller: &Controller, id: &str) -> ApiResult<()> {
         let intent = cluster.catalog.intents.get(id);
         Vec::from_iter(intent.into_iter().flat_map(|it| it.hosts()).cloned())
     });
-    let have_moves = controller.until(|cluster| {
-        while hosts.pop_if(|host| !lacks_move(cluster, host)).is_some() {}
-        hosts.is_empty().then_some(())
-    });
-    // Some disk may be blocked. A round of the request's own then shows why.
-    match timeout(MOVES_TIMEOUT, have_moves).await {
-        Ok(()) => Ok(()),
-        Err(_) => act(controller).await,
+    // They are stored in the order of their names.
+    hosts.reverse();
+    while !hosts.is_empty() {
+        let before = hosts.len();
+        let have_moves = controller.until(|cluster| {
+            while hosts.pop_if(|host| !lacks_move(cluster, host)).is_some() {}
+            (hosts.len() < before).then_some(())
+        });
+        // Some disk may be blocked. A round of the request's own then shows why.
+        if timeout(MOVES_TIMEOUT, have_moves).await.is_err() {
+            return act(controller).await;
+        }
     }
+    Ok(())
 }
 
 fn is_large(controller: &Controller, id: &str) -> bool {
