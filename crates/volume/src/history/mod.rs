@@ -156,6 +156,11 @@ impl History {
         self.is_active.load(Ordering::SeqCst)
     }
 
+    /// Whether any instant lasts. This never waits for I/O.
+    pub(crate) fn has_chain(&self) -> bool {
+        self.is_active() && !self.shown.lock().links.is_empty()
+    }
+
     fn show(&self, chain: &Chain) {
         let shown = &mut *self.shown.lock();
         shown.links.clone_from(&chain.links);

@@ -68,6 +68,11 @@ impl History {
         self.preserve_for(image, writes, |_| true)
     }
 
+    /// Does the chain's part of that for `writes` which will come later. Earlier ones may be under way. It blocks.
+    pub(crate) fn preserve_early(&self, image: &Image, writes: &[WriteOp]) -> io::Result<()> {
+        self.preserve_for(image, writes, |view| view.serial().is_some())
+    }
+
     fn preserve_for(
         &self,
         image: &Image,

@@ -74,12 +74,15 @@ impl Tracker {
         if batches.is_empty() {
             return Ok(());
         }
-        (self.apply(&batches).await)
-            .inspect_err(|error| self.advance(|pipeline| pipeline.fail_apply(error)))
+        let applied = match self.image.history().has_chain() {
+            true => Box::pin(self.apply_saving_ahead(batches)).await,
+            false => self.apply(&batches).await,
+        };
+        applied.inspect_err(|error| self.advance(|pipeline| pipeline.fail_apply(error)))
     }
 
     /// Writes `batches` to the image as if they were one, and then records them in the backlogs.
-    async fn apply(&self, batches: &[Arc<Batch>]) -> io::Result<()> {
+    pub(super) async fn apply(&self, batches: &[Arc<Batch>]) -> io::Result<()> {
         self.check_running()?;
         let last = batches.last().expect("a batch is logged").sequence;
         let peer_trackers = self.peer_trackers();
