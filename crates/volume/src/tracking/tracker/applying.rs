@@ -75,7 +75,7 @@ impl Tracker {
             return Ok(());
         }
         let applied = match self.image.history().has_chain() {
-            true => Box::pin(self.apply_saving_ahead(batches)).await,
+            true => Box::pin(self.apply_saving_ahead(&batches)).await,
             false => self.apply(&batches).await,
         };
         applied.inspect_err(|error| self.advance(|pipeline| pipeline.fail_apply(error)))

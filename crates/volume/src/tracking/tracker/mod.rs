@@ -81,8 +81,6 @@ pub struct Tracker {
     applying: tokio::sync::Mutex<()>,
     /// Set from the start of a block's move off a bad sector until that has durably ended.
     is_moving_blocks: std::sync::atomic::AtomicBool,
-    /// The last batch whose old blocks have been [saved ahead](saving_ahead). It is only a hint.
-    saved_ahead: std::sync::atomic::AtomicU64,
     /// Lets one flush run on a blocking thread and one more be ready there, however many wait.
     flushes_on_threads: tokio::sync::Semaphore,
     /// Wakes the task.

@@ -192,7 +192,6 @@ impl Tracker {
             index: Arc::new(Index { file, synced }.into()),
             applying: ().into(),
             is_moving_blocks: false.into(),
-            saved_ahead: 0.into(),
             flushes_on_threads: tokio::sync::Semaphore::new(2),
             due: Notify::new(),
             progress: Notify::new(),

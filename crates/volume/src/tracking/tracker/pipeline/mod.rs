@@ -498,6 +498,23 @@ impl Pipeline {
         self.sealed.iter().take_while(is_logged).cloned().collect()
     }
 
+    /// Returns the staged writes after batch `sequence`, if they are worth a stage of their own. `taken` has the count and
+    /// the size of those that earlier calls have returned, which are left out.
+    pub(super) fn take_staged_after(
+        &self,
+        sequence: Sequence,
+        taken: &mut (usize, u64),
+    ) -> Vec<WriteOp> {
+        let later = || self.batches().filter(|it| it.sequence > sequence);
+        let bytes: u64 = later().map(Batch::work_bytes).sum();
+        if !self.is_large(bytes.saturating_sub(taken.1)) {
+            return Vec::new();
+        }
+        let writes = Vec::from_iter(later().flat_map(|it| &it.writes).skip(taken.0).cloned());
+        *taken = (taken.0 + writes.len(), bytes);
+        writes
+    }
+
     /// Records that `bytes` more of the batches that are being applied have reached the image.
     pub(super) fn note_landed(&mut self, bytes: u64) {
         self.landed_bytes += bytes;
