@@ -308,6 +308,15 @@ impl Appender {
         self.layer.file.sync()
     }
 
+    /// The same, if it has anything.
+    pub(super) fn sync_batch(&self) -> io::Result<()> {
+        if !self.batch.is_empty() {
+            self.sync()?;
+            crate::crash::point("undo-before-store");
+        }
+        Ok(())
+    }
+
     /// Lets readers see all that has been written.
     pub(super) fn publish(&mut self) {
         (self.layer).publish(self.length, std::mem::take(&mut self.unpublished_bytes));
@@ -320,9 +329,8 @@ impl Appender {
 
     /// Ends the batch, if it has anything, and lets the image change. Readers come first, since the image may change at once.
     pub(super) fn commit(&mut self, durably: bool) -> io::Result<()> {
-        if durably && !self.batch.is_empty() {
-            self.sync()?;
-            crate::crash::point("undo-before-store");
+        if durably {
+            self.sync_batch()?;
         }
         self.publish();
         self.end_batch();

@@ -274,8 +274,16 @@ impl Chain {
         self.links.last().map_or(0, |it| it.layer.length())
     }
 
-    /// Tells the witness how long the newest layer is. Call this before the image changes. It does no I/O.
-    pub(super) fn tell_witness(&self) {
+    /// Durably ends the batch of the newest layer's `appender`. The witness hears of it before the image may change.
+    pub(super) fn commit(&self, appender: &mut Appender) -> io::Result<()> {
+        appender.sync_batch()?;
+        appender.publish();
+        self.tell_witness();
+        appender.end_batch();
+        Ok(())
+    }
+
+    fn tell_witness(&self) {
         self.end()
             .inspect(|end| self.witness.set(Word::LastLayer, *end));
     }

@@ -22,6 +22,7 @@ mod insertion;
 mod layer;
 mod layer_copier;
 mod merging;
+mod read_ahead;
 mod reader_budget;
 mod saving;
 mod unsaved;

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use super::appender::OldBlocks;
 use super::chain::Chain;
+use super::read_ahead::ReadAhead;
 use super::unsaved::{Needs, STEP_BYTES};
 use super::view::{Opener, TRIMMED};
 use super::{FrozenView, History, Holder};
@@ -65,24 +66,26 @@ impl History {
 
     /// Saves what `writes` are about to change in `image`. They must not be made after an error. It blocks.
     pub(crate) fn preserve(&self, image: &Image, writes: &[WriteOp]) -> io::Result<()> {
-        self.preserve_for(image, writes, |_| true)
+        self.preserve_for(image, writes, &ReadAhead::default(), |_| true)
     }
 
     /// Does the chain's part of that for `writes` which will come later. Earlier ones may be under way. It blocks.
     pub(crate) fn preserve_early(&self, image: &Image, writes: &[WriteOp]) -> io::Result<()> {
-        self.preserve_for(image, writes, |view| view.serial().is_some())
+        let ahead = self.read_ahead(image, writes);
+        self.preserve_for(image, writes, &ahead, |view| view.serial().is_some())
     }
 
     fn preserve_for(
         &self,
         image: &Image,
         writes: &[WriteOp],
+        ahead: &ReadAhead,
         is_due: impl Fn(&FrozenView) -> bool,
     ) -> io::Result<()> {
         let is_chain_touched = self.is_chain_touched_by(writes);
         if is_chain_touched {
             let chain = &mut *self.chain.lock();
-            let saved = self.save_or_give_way(chain, image, writes);
+            let saved = self.save_or_give_way(chain, image, writes, ahead);
             self.show(chain);
             saved?;
         }
@@ -116,7 +119,9 @@ impl History {
             }
         }
         // A stream's view must not hold the guest up at all.
-        self.preserve_for(image, &trim, |view| view.opener() != Opener::Stream)?;
+        self.preserve_for(image, &trim, &ReadAhead::default(), |view| {
+            view.opener() != Opener::Stream
+        })?;
         Ok(end..bytes.end)
     }
 
@@ -135,13 +140,14 @@ impl History {
         chain: &mut Chain,
         image: &Image,
         writes: &[WriteOp],
+        ahead: &ReadAhead,
     ) -> io::Result<()> {
         if chain.is_closed() {
             return Err(VolumeError::Closed.into());
         }
         let (is_owner, mut has_failed) = (self.patience.is_owner(), false);
         let mut old_blocks = OldBlockState::Sound;
-        while let Err(error) = self.save(chain, image, writes, &mut old_blocks) {
+        while let Err(error) = self.save(chain, image, writes, ahead, &mut old_blocks) {
             if is_out_of_space(&error) && (chain.is_unread || !chain.links.is_empty()) {
                 self.give_room(chain, &error);
                 continue;
@@ -241,6 +247,7 @@ impl History {
         chain: &mut Chain,
         image: &Image,
         writes: &[WriteOp],
+        ahead: &ReadAhead,
         old_blocks: &mut OldBlockState,
     ) -> io::Result<()> {
         let may_be_lost = *old_blocks == OldBlockState::MayBeLost;
@@ -270,7 +277,9 @@ impl History {
                 return Ok(());
             }
             let mut old = OldBlocks::default();
-            let found = self.read_old_blocks(image, pieces, writes, may_be_lost);
+            let found = ahead.complete(&saved, pieces, |rest| {
+                self.read_old_blocks(image, rest, writes, may_be_lost)
+            });
             if found.as_ref().is_err_and(is_corrupt) && !may_be_lost {
                 *old_blocks = OldBlockState::Unreadable;
             }
@@ -286,14 +295,13 @@ impl History {
             is_torn = true;
             appender.append(old)?;
             if appender.has_full_batch() {
-                appender.commit(true)?;
+                chain.commit(&mut appender)?;
                 (batch_bytes, is_torn) = (0, false);
             }
             Ok(())
         });
-        let result = result.and_then(|()| appender.commit(true));
+        let result = result.and_then(|()| chain.commit(&mut appender));
         chain.appender = (result.is_ok() || !is_torn).then_some(appender);
-        chain.tell_witness();
         result?;
         self.prune(chain);
         chain.store_if_changed()

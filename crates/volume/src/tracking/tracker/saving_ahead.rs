@@ -6,44 +6,49 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures_util::StreamExt;
 use futures_util::future::join;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::Notify;
 
 use super::Tracker;
 use crate::storage::unblock;
 use crate::tracking::batch::Batch;
 
+/// One save reads its blocks while the other appends and syncs.
+const SAVES_MAX: usize = 2;
+
 impl Tracker {
     /// Like [`Tracker::apply`], for a copy with lasting instants.
     pub(super) async fn apply_saving_ahead(&self, batches: &[Arc<Batch>]) -> io::Result<()> {
         let last = batches.last().expect("a batch is logged").sequence;
-        let (is_applied, applied) = (AtomicBool::new(false), Notify::new());
+        let applied = Notify::new();
         let apply = async {
             let result = self.apply(batches).await;
-            is_applied.store(true, Relaxed);
             applied.notify_one();
             result
         };
         let save = async {
-            let mut taken = Default::default();
+            let (mut taken, mut saves) = (Default::default(), FuturesUnordered::new());
             loop {
                 let progress = self.progress.notified();
-                let writes = self.pipeline.lock().take_staged_after(last, &mut taken);
-                let (image, has_writes) = (Arc::clone(&self.image), !writes.is_empty());
-                let save = move || image.history().preserve_early(&image, &writes);
-                // An error comes again when those writes are applied.
-                if (has_writes && unblock(save).await.is_err()) || is_applied.load(Relaxed) {
-                    return;
-                } else if !has_writes {
-                    tokio::select! {
-                        biased;
-                        () = applied.notified() => return,
-                        () = progress => {}
-                    }
+                if saves.len() < SAVES_MAX {
+                    let writes = self.pipeline.lock().take_staged_after(last, &mut taken);
+                    let (image, has_writes) = (Arc::clone(&self.image), !writes.is_empty());
+                    let save = move || image.history().preserve_early(&image, &writes);
+                    saves.extend(has_writes.then(|| unblock(save)));
+                }
+                tokio::select! {
+                    biased;
+                    () = applied.notified() => break,
+                    // An error comes again when those writes are applied.
+                    Some(_) = saves.next() => {}
+                    () = progress => {}
                 }
             }
+            // No layer may begin before these have ended.
+            while saves.next().await.is_some() {}
         };
         join(apply, save).await.0
     }

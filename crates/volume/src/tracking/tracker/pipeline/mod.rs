@@ -498,7 +498,7 @@ impl Pipeline {
         self.sealed.iter().take_while(is_logged).cloned().collect()
     }
 
-    /// Returns the staged writes after batch `sequence`, if they are worth a stage of their own. `taken` has the count and
+    /// Returns the staged writes after batch `sequence`, if they are worth a stage or no more can come. `taken` has the count and
     /// the size of those that earlier calls have returned, which are left out.
     pub(super) fn take_staged_after(
         &self,
@@ -507,7 +507,8 @@ impl Pipeline {
     ) -> Vec<WriteOp> {
         let later = || self.batches().filter(|it| it.sequence > sequence);
         let bytes: u64 = later().map(Batch::work_bytes).sum();
-        if !self.is_large(bytes.saturating_sub(taken.1)) {
+        let is_full = self.open.work_bytes() >= self.batch_bytes_max;
+        if !is_full && !self.is_large(bytes.saturating_sub(taken.1)) {
             return Vec::new();
         }
         let writes = Vec::from_iter(later().flat_map(|it| &it.writes).skip(taken.0).cloned());
