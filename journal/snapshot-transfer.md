@@ -27,7 +27,7 @@ Older snapshots follow newest first, each as its difference from the next. `volu
 | How does a broken connection resume? | The replica keeps the unfinished layer for five minutes, and lists the blocks that it has. | A cursor is smaller, but means nothing once a merge has changed the owner's layers. |
 | How does an owner know what a replica holds? | It asks every three seconds, and before each handoff. | It once remembered the answer. A standby that then lost its layers was never sent them again, and nothing said so. |
 | How is it paced? | At the stream's rank, within its `--limit`, and among its bytes. Up to 16 MiB go as a standby's catch-up does. | As a forwarded guest's requests, it went ahead of every move, and was not counted. |
-| What if the replica's image was wrong? | A repair, a block that cannot be read, or a first pass that starts over makes it doubt its snapshots, and the owner sends them anew. | To drop them at once could drop the last of one that the owner lacks. |
+| What if the replica's image was wrong? | A repair, a block that cannot be read, or a first pass that starts over makes it doubt its snapshots, and the owner sends them anew. | It once dropped them first, so one bad block cost them all if the owner died meanwhile. Only a replica without room for both still does. |
 | What of an old block that cannot be read? | A write with that block's checksum is a repair, and its data is saved as the old. Any other costs the snapshots that one block. | It once cost the whole chain. |
 | What does a return send? | Only the new snapshots, since an heir keeps its layers. It reads them against their checksums first, as a standby does before a promotion. | |
 

@@ -110,11 +110,8 @@ impl Story {
     /// Sends `peer` one snapshot, and returns whether it lacked any. The connection may break, and lose what it carried.
     fn send(&mut self, peer: Peer, stir: impl Fn(&mut Self)) -> io::Result<bool> {
         let [owner, replica] = [None, Some(peer)].map(|it| Arc::clone(self.world.volume(it)));
-        if replica.doubts_snapshots() {
-            replica.release_doubted_snapshots(&held(&owner))?;
-        }
-        let sender =
-            SnapshotSender::begin(&owner, replica.identity().copy, &held(&replica), |_| true)?;
+        let holds = replica.trusted_snapshots(&held(&owner))?;
+        let sender = SnapshotSender::begin(&owner, replica.identity().copy, &holds, |_| true)?;
         let Some(sender) = sender else {
             return Ok(false);
         };
@@ -220,6 +217,18 @@ impl Story {
                 let has_all = before.iter().all(|id| after.contains(id));
                 assert!(has_all, "a handoff has cost a snapshot");
             }
+            13 => {
+                let replica = Arc::clone(self.world.volume(Some(peer)));
+                let before = held(&replica);
+                // This is what a repair begins with.
+                replica
+                    .replica()
+                    .keep_replaced(1, &vec![BlockRange::single(0)])
+                    .ok();
+                self.send(peer, Self::stir).ok();
+                let has_all = before.iter().all(|id| held(&replica).contains(id));
+                assert!(has_all, "a doubt has cost a snapshot");
+            }
             _ => drop(self.send(peer, Self::stir)),
         }
         self.stir();
@@ -313,7 +322,10 @@ fn a_standby_whose_block_rots_ends_up_with_whole_snapshots() {
             story.world.converge(Peer::Standby);
             story.world.crash(Some(Peer::Standby), Fault::PowerCut);
             let standby = story.world.volume(Some(Peer::Standby));
-            assert_eq!(standby.doubts_snapshots(), !is_repair);
+            assert_eq!(
+                standby.trusted_snapshots(&[id]).unwrap().is_empty(),
+                !is_repair
+            );
             story.send_all(Peer::Standby);
             assert_eq!(story.unreadable_blocks(Some(Peer::Standby), id), [0; 0]);
         });
@@ -345,7 +357,7 @@ fn a_check_finds_a_damaged_layer_which_is_then_replaced() {
                 Ok(())
             };
             standby.check_snapshots(run).unwrap();
-            standby.doubts_snapshots()
+            standby.trusted_snapshots(&[id]).unwrap().is_empty()
         };
         assert!(!is_doubted());
         let layer = layers(disk)

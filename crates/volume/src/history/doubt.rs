@@ -2,22 +2,37 @@
 //!
 //! Invariant: a snapshot is no better than the image that it shares its blocks with. Suppose that a repair finds a standby's
 //! block 7 to differ from its owner's. Its snapshots may have had the wrong block too, and the repair would save that for good.
-//! So the copy *doubts* them all. It keeps them, since they may be the last, and its owner sends those that it holds anew.
+//! So the copy *doubts* them all. It keeps each, since that may be the last, until its owner has sent it anew.
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
+use tidewater_ownership::SnapshotId;
 
 use super::History;
 use super::chain::DOUBT_FILE;
 use crate::checksums::{remove_files, sums_of};
 use crate::error::Corruption;
 use crate::image::Image;
-use crate::storage::{is_media_error, reuse_or_create};
+use crate::storage::{Directory, is_media_error, reuse_or_create};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, within};
 use crate::write_op::WriteOp;
+
+/// What a copy doubts. Only that it does outlasts a restart.
+#[derive(Debug)]
+pub(super) struct Doubt {
+    /// The snapshots that have been received since the last reason for doubt, if there is any doubt.
+    renewed: Option<Vec<SnapshotId>>,
+    count: u64,
+}
+
+impl Doubt {
+    pub(super) fn load(directory: &dyn Directory) -> io::Result<Self> {
+        let renewed = directory.open(Path::new(DOUBT_FILE))?.map(|_| Vec::new());
+        Ok(Self { renewed, count: 0 })
+    }
+}
 
 impl History {
     /// Durably notes that the snapshots may be wrong or damaged in some block, as may one that is being received. It blocks.
@@ -29,19 +44,35 @@ impl History {
         if !may_have_any && !self.has_snapshots() {
             return Ok(());
         }
-        self.is_doubted.store(true, SeqCst);
+        let mut doubt = self.doubt.lock();
+        (doubt.renewed, doubt.count) = (Some(Vec::new()), doubt.count + 1);
         reuse_or_create(&*self.directory, Path::new(DOUBT_FILE))?;
         self.directory.sync()
     }
 
-    pub(crate) fn is_doubted(&self) -> bool {
-        self.is_doubted.load(SeqCst)
+    /// Whether the snapshot `id` is in doubt, if this copy holds it. It blocks.
+    pub(crate) fn doubts(&self, id: SnapshotId) -> bool {
+        (self.doubt.lock().renewed.as_ref()).is_some_and(|it| !it.contains(&id))
     }
 
-    /// Call this once the snapshots that can be replaced have been released, while none is being received. It blocks.
-    pub(crate) fn end_doubt(&self) -> io::Result<()> {
-        remove_files(&*self.directory, &[DOUBT_FILE])?;
-        self.is_doubted.store(false, SeqCst);
+    /// Returns a number that rises with each new reason for doubt. It blocks.
+    pub(crate) fn doubt_count(&self) -> u64 {
+        self.doubt.lock().count
+    }
+
+    /// Notes that the snapshot `id` has been received, in a transfer that began at this `count`. It blocks.
+    pub(crate) fn note_renewed(&self, id: SnapshotId, count: u64) {
+        let doubt = &mut *self.doubt.lock();
+        (doubt.renewed.iter_mut().filter(|_| doubt.count == count)).for_each(|it| it.push(id));
+    }
+
+    /// Ends the doubt if all the `replaceable` snapshots have been renewed. It blocks.
+    pub(crate) fn end_doubt(&self, replaceable: &[SnapshotId]) -> io::Result<()> {
+        let renewed = &mut self.doubt.lock().renewed;
+        if (renewed.as_ref()).is_some_and(|it| replaceable.iter().all(|id| it.contains(id))) {
+            remove_files(&*self.directory, &[DOUBT_FILE])?;
+            *renewed = None;
+        }
         Ok(())
     }
 

@@ -92,8 +92,8 @@ pub(crate) struct History {
     shown: Mutex<Shown>,
     /// False only if no write needs anything, so that a copy with nothing to preserve takes no lock.
     is_active: AtomicBool,
-    /// See [`History::doubt_snapshots`].
-    is_doubted: AtomicBool,
+    /// This lock is taken last.
+    doubt: Mutex<doubt::Doubt>,
     /// Says that [`History::keep_up`] may have work.
     upkeep_due: Notify,
 }
@@ -136,11 +136,7 @@ impl History {
         let chain = Chain::open(&patience.directory, patience.state.witness())?;
         let history = Self {
             directory: Arc::clone(&patience.directory),
-            is_doubted: (patience
-                .directory
-                .open(chain::DOUBT_FILE.as_ref())?
-                .is_some())
-            .into(),
+            doubt: doubt::Doubt::load(&*patience.directory)?.into(),
             patience,
             merging: Mutex::default(),
             chain: chain.into(),

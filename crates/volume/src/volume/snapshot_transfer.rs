@@ -70,6 +70,7 @@ pub struct SnapshotReceiver {
     volume: Arc<Volume>,
     offer: SnapshotOffer,
     insertion: Insertion,
+    doubt_count: u64,
     state: AnchorState,
 }
 
@@ -106,7 +107,7 @@ impl Volume {
         Differences::new(view, holder, anchor, extra, done)
     }
 
-    /// Reads the old blocks of every snapshot, and [doubts](Volume::doubts_snapshots) them all if any is damaged. Each step is
+    /// Reads the old blocks of every snapshot, and [trusts](Volume::trusted_snapshots) none if any is damaged. Each step is
     /// given to `run` with its size, and that may fail to end the check. It blocks.
     pub fn check_snapshots(
         &self,
@@ -130,16 +131,24 @@ impl Volume {
         Ok(())
     }
 
-    /// Whether some block of this copy's snapshots may be wrong or damaged. This never waits for I/O.
-    pub fn doubts_snapshots(&self) -> bool {
-        self.image.history().is_doubted()
+    /// Returns the snapshots that this replica need not be sent by an owner that holds these. It blocks.
+    pub fn trusted_snapshots(&self, owner_holds: &[SnapshotId]) -> io::Result<Vec<SnapshotId>> {
+        self.restore_snapshots()?;
+        self.image.history().end_doubt(owner_holds)?;
+        let held = self.snapshots().into_iter().map(|it| it.id);
+        Ok(held
+            .filter(|id| !self.image.history().doubts(*id))
+            .collect())
     }
 
-    /// Ends that doubt, by releasing the snapshots that `will_be_sent` anew. None may be being received. It blocks.
+    /// Makes room for the snapshots that `will_be_sent`, by releasing those of them that are in doubt. It blocks.
     pub fn release_doubted_snapshots(&self, will_be_sent: &[SnapshotId]) -> io::Result<()> {
-        self.restore_snapshots()?;
-        self.release_snapshots(|it| will_be_sent.contains(&it.id))?;
-        self.image.history().end_doubt()
+        let mut doubted = Vec::from_iter(self.snapshots().iter().map(|it| it.id));
+        doubted.retain(|id| will_be_sent.contains(id) && self.image.history().doubts(*id));
+        match doubted.is_empty() {
+            true => Ok(()),
+            false => self.release_snapshots(|it| doubted.contains(&it.id)),
+        }
     }
 }
 
@@ -261,7 +270,8 @@ impl SnapshotReceiver {
         )?;
         volume.restore_snapshots()?;
         volume.state.raise_format(tidewater_version::FILE_FORMAT)?;
-        let mut state = AnchorState::default();
+        let (mut state, doubt_count) =
+            (AnchorState::default(), volume.image.history().doubt_count());
         let anchor = match offer.anchor.map(Holder::Snapshot) {
             Some(holder) => FrozenView::open_held(
                 &volume.image,
@@ -289,6 +299,7 @@ impl SnapshotReceiver {
             volume: Arc::clone(volume),
             offer: offer.clone(),
             insertion: Insertion::begin(anchor.ok_or(VolumeError::StandbyElsewhere)?, size_bytes)?,
+            doubt_count,
             state,
         })
     }
@@ -330,6 +341,7 @@ impl SnapshotReceiver {
             volume,
             offer,
             insertion,
+            doubt_count,
             ..
         } = self;
         if insertion.added.set_bytes() / BLOCK_BYTES != count {
@@ -338,6 +350,9 @@ impl SnapshotReceiver {
                 "the snapshot is incomplete",
             ));
         }
-        volume.keep_snapshot_by(offer.snapshot, |holder| insertion.finish(holder))
+        let id = offer.snapshot.id;
+        volume.keep_snapshot_by(offer.snapshot, |holder| insertion.finish(holder))?;
+        volume.image.history().note_renewed(id, doubt_count);
+        Ok(())
     }
 }

@@ -106,7 +106,8 @@ impl Volume {
         self.restore_snapshots()?;
         let _changing = self.snapshot_notes.changing.lock();
         let holder = Holder::Snapshot(snapshot.id);
-        if self.image.history().holders().contains(&holder) {
+        let history = self.image.history();
+        if history.holders().contains(&holder) && !history.doubts(snapshot.id) {
             return Err(VolumeError::InstantGivenUp.into());
         }
         let mut notes = self.snapshot_notes.kept.lock().clone();

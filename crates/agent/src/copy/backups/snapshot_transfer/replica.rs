@@ -121,22 +121,24 @@ async fn check(copy: &Arc<LocalCopy>, exchange: &mut Exchange) -> io::Result<()>
     tokio::try_join!(checked, paced).map(drop)
 }
 
-/// Says what this copy holds, after it has released whatever it doubts and its `owner_holds`. It blocks.
+/// Says what this copy need not be sent of all that its `owner_holds`. It blocks.
 fn answer(copy: &LocalCopy, owner_holds: &[SnapshotId]) -> io::Result<Reply> {
-    let (volume, unfinished) = (&copy.volume, &copy.received_snapshots.unfinished);
+    let ReceivedSnapshots {
+        unfinished,
+        refused,
+        ..
+    } = &copy.received_snapshots;
     let is_unwanted = |it: &SnapshotReceiver| !owner_holds.contains(&it.offer().snapshot.id);
-    if volume.doubts_snapshots() || unfinished.lock().as_ref().is_some_and(is_unwanted) {
+    if unfinished.lock().as_ref().is_some_and(is_unwanted) {
         drop_unfinished(copy)?;
     }
-    let unfinished = unfinished.lock();
     // An owner that has been replaced would send nothing.
-    if volume.doubts_snapshots() && unfinished.is_none() && !copy.may_own() {
-        volume.release_doubted_snapshots(owner_holds)?;
-        copy.context.report_due.notify_one();
+    if refused.lock().is_some() && !copy.may_own() {
+        copy.volume.release_doubted_snapshots(owner_holds)?;
     }
-    let held = volume.snapshots().into_iter().map(|it| it.id);
+    let unfinished = unfinished.lock();
     Ok(Reply::Holds {
-        holds: held.filter(|_| !volume.doubts_snapshots()).collect(),
+        holds: copy.volume.trusted_snapshots(owner_holds)?,
         unfinished: unfinished.as_ref().map(|it| it.offer().number),
     })
 }
