@@ -240,12 +240,14 @@ impl Session<'_> {
             self.copy.context.report_due.notify_one();
         }
         if resumed.is_some() {
+            self.expect_no_difference()?;
             return Ok(resumed);
         }
         self.known.lock().sent_bytes = 0;
         if wanted.iter().all(|id| holds.contains(id)) {
             return Ok(None);
         }
+        self.expect_no_difference()?;
         // An image without a recovery point is an anchor only as far as its checkpoint says.
         let newest = self
             .copy
@@ -294,7 +296,18 @@ impl Session<'_> {
             let sent = self.send_runs(exchange, &mut side_copy, these);
             ((differences, runs), ()) = tokio::try_join!(self.read(differences), sent)?;
         }
+        (self.expect_no_difference()).inspect_err(|_| self.turn.unfinished = None)?;
         exchange.send(&Request::Finish(differences.count())).await
+    }
+
+    /// A repair changes the replica's image and not its position, so an anchor is sound only once that has ended.
+    fn expect_no_difference(&self) -> io::Result<()> {
+        let record = self.copy.record_cache.record();
+        let is_listed = record.is_some_and(|it| it.differs(self.mirror.peer()));
+        match is_listed || self.mirror.findings() > 0 {
+            true => Err(io::Error::other("the other copy differs from the disk")),
+            false => Ok(()),
+        }
     }
 
     async fn read(
