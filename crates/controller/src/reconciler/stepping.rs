@@ -125,9 +125,11 @@ pub(super) async fn commit(
     }
     // This fails if the store has gone back, where it might accept what the lost one would have refused.
     controller.catch_up().await?;
-    // The parts take turns, so that the registry's other callers never queue behind them all.
+    // The first part has whatever is urgent. The others take turns, so that no read queues behind them all.
     let (mut commits, turn) = (JoinSet::new(), Arc::new(Mutex::new(())));
-    for part in [updates].into_iter().chain(more) {
+    let store = controller.store.clone();
+    commits.spawn(async move { store.commit_all(updates, "controller").await });
+    for part in more {
         let (store, turn) = (controller.store.clone(), Arc::clone(&turn));
         commits.spawn(async move {
             let _turn = turn.lock().await;
