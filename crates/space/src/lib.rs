@@ -28,6 +28,12 @@ pub fn overhead_bytes(data_bytes: u64) -> u64 {
     48 * KIB + (data_bytes / 128).min(32 * MIB) + data_bytes / 4096
 }
 
+/// The space that a stale copy gives up beside an image of `data_bytes`. It has no logs, and its small files were measured at 72 to
+/// 92 KiB on ext4.
+pub fn stale_files_bytes(data_bytes: u64) -> u64 {
+    overhead_bytes(data_bytes).min(72 * KIB)
+}
+
 /// The space that a copy takes in all, if its image takes `data_bytes`.
 pub fn copy_bytes(data_bytes: u64) -> u64 {
     data_bytes.saturating_add(overhead_bytes(data_bytes))

@@ -133,14 +133,25 @@ pub(crate) fn freeing_bytes(cluster: &Cluster, host: &HostName, is_rebooting: bo
         here.filter_map(|retired| {
             let copy = cluster.copy_report(&retired.location)?;
             if copy.is_unreadable {
-                return copy.error.is_none().then(|| data_bytes(cluster, record));
+                return copy
+                    .error
+                    .is_none()
+                    .then(|| freed_bytes(data_bytes(cluster, record)));
             }
             let is_recent = clock::unix_seconds().abs_diff(retired.since) <= SETTLING_SECONDS;
             let is_pending = fate(cluster, record, retired, copy) == Fate::MaySeed;
-            (is_pending && (is_recent || is_rebooting)).then_some(copy.space_bytes())
+            (is_pending && (is_recent || is_rebooting)).then(|| freed_bytes(copy.space_bytes()))
         })
     });
     freeing.fold(0, u64::saturating_add)
+}
+
+/// What the discard of a stale copy frees, if its image takes `bytes`. One with an empty image never gives way.
+pub(crate) fn freed_bytes(bytes: u64) -> u64 {
+    match bytes {
+        0 => 0,
+        _ => bytes.saturating_add(tidewater_space::stale_files_bytes(bytes)),
+    }
 }
 
 fn enter_old_images(cluster: &Cluster, host: &HostName, record: &DiskRecord, ledger: &mut Ledger) {
@@ -160,7 +171,7 @@ fn enter_old_images(cluster: &Cluster, host: &HostName, record: &DiskRecord, led
             (Fate::Stays, _) | (_, None) => continue,
             (Fate::MaySeed, _) => {}
             (Fate::MayGiveWay | Fate::Goes, Some(account)) => {
-                let bytes = std::mem::take(&mut holding.bytes);
+                let bytes = freed_bytes(std::mem::take(&mut holding.bytes));
                 account.reclaimable_bytes = account.reclaimable_bytes.saturating_add(bytes);
             }
         }

@@ -12,7 +12,7 @@ mod view;
 
 pub use self::accounts::{copy_bytes, fill_limit, has_plenty, thick_bytes};
 pub(crate) use self::accounts::{
-    data_bytes, freeing_bytes, ledger, placements, records_in_flux, spare_bytes,
+    data_bytes, freed_bytes, freeing_bytes, ledger, placements, records_in_flux, spare_bytes,
 };
 pub use self::admission::{
     expect_may_provision, expect_room_to_become, expect_room_to_recover, no_room,

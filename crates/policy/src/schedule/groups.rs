@@ -243,10 +243,11 @@ impl Context<'_> {
             {
                 let data_bytes = cluster.bytes_of_data(&record.owner);
                 place.data_bytes += data_bytes as f64;
-                place.space_bytes += signed(capacity::copy_bytes(cluster, record));
-                // Of a stale copy, only the image counts as room.
-                let image_bytes = capacity::data_bytes(cluster, record);
-                place.residue_bytes += signed(tidewater_space::overhead_bytes(image_bytes));
+                let space_bytes = signed(capacity::copy_bytes(cluster, record));
+                place.space_bytes += space_bytes;
+                // A copy is charged for logs that it may never have.
+                place.residue_bytes += space_bytes
+                    - signed(capacity::freed_bytes(capacity::data_bytes(cluster, record)));
                 left += to
                     .and_then(|to| bytes_left(cluster, record, is_owner, to))
                     .unwrap_or(data_bytes) as f64;

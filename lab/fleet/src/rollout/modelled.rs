@@ -8,7 +8,7 @@ use tidewater_schedule::{
     Fleet, Forecast, Group, Host, Layout, Limits, Place, Rules, Search, Slot, Stage, Strategy,
     Terms,
 };
-use tidewater_space::{Account, FillMax, copy_bytes};
+use tidewater_space::{Account, FillMax, copy_bytes, stale_files_bytes};
 
 use super::Order;
 use super::description::{Description, Links, MIB, mib_per_second};
@@ -88,14 +88,18 @@ fn fleet_of(description: &Description, links: &Links) -> Fleet {
             .map(|mib| copy_bytes(mib * MIB).cast_signed())
             .sum();
         let data_bytes = (vm.mib() * MIB).cast_signed();
-        let files_bytes = vm.disks_mib.len() as u64 * copy_bytes(0);
+        let files_bytes: u64 = vm
+            .disks_mib
+            .iter()
+            .map(|mib| stale_files_bytes(mib * MIB))
+            .sum();
         let places = [links.homes[index]]
             .into_iter()
             .chain(links.standbys[index])
             .map(|host| {
                 fleet.hosts[host].room_bytes -= data_bytes + files_bytes.cast_signed();
                 Place {
-                    residue_bytes: space_bytes - data_bytes,
+                    residue_bytes: space_bytes - data_bytes - files_bytes.cast_signed(),
                     ..Place::new(host, data_bytes as f64, space_bytes)
                 }
             });
