@@ -12,6 +12,9 @@ const REBOOT_SHARE: f64 = 0.5;
 /// The guess lies between the restart of an agent, and a server's usual patch and reboot.
 const REBOOT_SECONDS_MIN: f64 = 2.0;
 const REBOOT_SECONDS_MAX: f64 = 900.0;
+/// A slower kind of host is probably older. Until one is back, it is taken to be down this many times as long as the usual kind.
+/// It then goes early, where a long reboot costs little. As the last host it would hold up the end.
+const OLDER_FACTOR: f64 = 2.0;
 /// Once moves have been watched for this long, no link is counted on for much more than the best that was seen.
 const WATCHING: Duration = Duration::from_secs(10);
 
@@ -81,13 +84,19 @@ fn reboot_seconds(hosts: &[(i32, Option<f64>)], guess: f64) -> Vec<f64> {
     }
     let mean = |all: &[f64]| (!all.is_empty()).then(|| all.iter().sum::<f64>() / all.len() as f64);
     let commonest = kinds
-        .values()
-        .max_by_key(|(count, all)| (*count, all.len()));
-    let usual = commonest.and_then(|(_, all)| mean(all)).unwrap_or(guess);
+        .iter()
+        .max_by_key(|(_, (count, all))| (*count, all.len()));
+    let usual = commonest
+        .and_then(|(_, (_, all))| mean(all))
+        .unwrap_or(guess);
+    let unmeasured = |kind| match commonest.is_some_and(|(usual, _)| kind < usual) {
+        true => OLDER_FACTOR * usual,
+        false => usual,
+    };
     let means = BTreeMap::from_iter(kinds.iter().map(|(kind, (_, all))| (kind, mean(all))));
     hosts
         .iter()
-        .map(|(kind, _)| means[kind].unwrap_or(usual))
+        .map(|(kind, _)| means[kind].unwrap_or_else(|| unmeasured(kind)))
         .collect()
 }
 
@@ -100,6 +109,8 @@ mod tests {
         let old_first = [(1, Some(9.0)), (1, None), (2, None), (2, None), (2, None)];
         assert_eq!(reboot_seconds(&old_first, 3.0), [9.0, 9.0, 3.0, 3.0, 3.0]);
         let usual_first = [(1, None), (2, Some(1.0)), (2, Some(3.0)), (2, None)];
-        assert_eq!(reboot_seconds(&usual_first, 7.0), [2.0; 4]);
+        assert_eq!(reboot_seconds(&usual_first, 7.0), [4.0, 2.0, 2.0, 2.0]);
+        let one_newer = [(3, None), (2, Some(2.0)), (2, None)];
+        assert_eq!(reboot_seconds(&one_newer, 7.0), [2.0; 3]);
     }
 }
