@@ -115,6 +115,13 @@ fn file_of(world: &World, name: &str) -> Vec<u8> {
     })
 }
 
+/// Returns a world whose destination has an old image. A fault while a world is made can empty that.
+fn world_with_old_image() -> World {
+    let new = || World::new(SECTORS, 0..SECTORS, Limits::default());
+    let has_data = |world: &World| file_of(world, "image").iter().any(|byte| *byte != 0);
+    std::iter::repeat_with(new).find(has_data).unwrap()
+}
+
 /// Returns the blocks of `old` that the destination has kept and listed.
 fn kept_blocks(world: &World, old: &[u8]) -> BTreeSet<usize> {
     let [data, list] = OVERWRITTEN_FILES.map(|name| file_of(world, name));
@@ -139,7 +146,7 @@ fn no_power_cut_costs_a_comparison_the_blocks_that_it_overwrites() {
     const PEER: Peer = Peer::Destination;
     for operations in (0..240).step_by(3) {
         seeds(0..3, || {
-            let mut world = World::new(SECTORS, 0..SECTORS, Limits::default());
+            let mut world = world_with_old_image();
             world.write(0..SECTORS);
             let (old, mut has_written) = (file_of(&world, "image"), false);
             world.disk(Some(PEER)).arm(Fault::PowerCut, operations);
