@@ -83,6 +83,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [rollout-quorum](rollout-quorum.md) | which hosts run etcd or a controller, and which of them may go down |
 | [patch-baselines-and-holds](patch-baselines-and-holds.md) | what "done" is measured against, and who may lift a cordon |
 | [rollout-plans](rollout-plans.md) | why a small rollout follows a plan, and what a stuck one does |
+| [rollout-times](rollout-times.md) | where a rollout's time goes, and what a host that is back was waiting for |
 | [returns-and-links](returns-and-links.md) | why a return to a stale copy takes no turn on the link, and where real rollouts lose time |
 | [rollout-schedule](rollout-schedule.md) | the order of a rollout's hosts, where their disks go, and the balance at the end |
 | [preparation](preparation.md) | copying ahead with background moves, which mirror to stay near; the rival is 816cec3 |

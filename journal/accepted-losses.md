@@ -26,3 +26,4 @@ lost rack, a dead switch. Its guests flush writes for ten more minutes until the
 An owner that is cut off from both goes on acknowledging writes, and nothing can bound those. They stay in its kept copy.
 
 A protected VM whose standbys are asynchronous is refused. Each standby would start from its own newest point, and those do not fit together. Serving the common point under the old names needs a standby that can go back to a pin.
+A revert could now do that. The standbys' host would turn the pinned cut into a snapshot, and one transaction would start every disk and order it back to that. It has not been built, because the model of reverts must first cover a registry that is restored in between.

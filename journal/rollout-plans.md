@@ -133,7 +133,7 @@ These are all the real runs of 2fc2a406, optimized, on a shared machine. Each fi
 | `full`, seed 1 | 203 | **2.23** | 1.06 |
 
 The load does not explain `giants`, whose second dry run said 1.35. In that run hosts waited up to 6 s for room on others, some streams ended for lack of space, and a move of 1 MiB took 5.9 s.
-That move was never admitted at the host that the scheduler had chosen, and was redirected after the usual 5 s. The two may count room differently, but that was not traced.
+That move was never admitted at the host that the scheduler had chosen, and was redirected after the usual 5 s. [Where the time goes](rollout-times.md) has the causes.
 
 ## What is left
 

@@ -42,3 +42,8 @@ A further reading found that this also covered async standbys and those with no 
 ## What it leaves out
 
 Controllers have machines of their own, and there is no `--exec`, libvirt, failed patch, or storage that fails or goes back.
+
+## Soaks
+
+Two rollouts in three now soak their canaries for 4 s, while the controllers' clocks jump. No further host may be taken until that long after `rollout done` was started for the canaries.
+Any fault of the control plane used to excuse any failed host. The fault must now be recent, be of that host's machine or of the network, and fit the error that is shown.
