@@ -36,7 +36,7 @@ So hosts mostly sent or rebooted, and the rest was waiting for each other.
 | --- | --- | --- |
 | A host that is back is where the next disks go, and its standbys are late from the reboot. So it read those moves at 30% of its link for 2 s, and at 90% for 30 s. | Moves of 5 MiB took 4 s, and their senders had zero windows. | Lag counts only once the agent has run for 2 s. |
 | A port that was still closed was tried again after 0.5 s. The owners of the host's standbys waited out a pause of up to 0.7 s, or TCP's second. | Nearly every host took 0.52 s from its start until it was done. | A new run of the agent is inspected at once. The leader then asks the owners to report, which makes them dial again. |
-| A tight plan's room was gone when its move came to be admitted. | One host stood still for 5 s in about one run of four. | Such a move is sent elsewhere after 0.5 s. |
+| A tight plan's room was gone when its move came to be admitted. | One host stood still for 5 s in one of the first six runs. | Such a move is sent elsewhere after 0.5 s. |
 | The small files of a stale copy, which have grown to 72 KiB and more, did not count as room. | An emptied host came back 1.4 MiB smaller. In the model, each 0.8 MiB a host adds 0.2 to the ratio of a fleet that is 90% full. | They count. |
 | A slow host was expected to reboot like the others. | It was left for last, and two places stood empty for 4 s. | A slower kind is expected to take twice as long, until one is back. |
 
@@ -73,15 +73,15 @@ The tail from 90% on is under a second, because the last three hosts end togethe
 ## A comparison that failed
 
 The new build took turns with 229de482 on the quiet machine, and **did worse: 1.15, 1.38 and 1.34 on `fleet-mixed`, and 6 of its 18 runs were cut off after 135 s.** That says little, for two reasons.
-I gave it six fleets at once and the old build four, and their reboots queued in the kernel, so that coming back cost up to 12 s.
+I gave it six fleets at once and the old build four, which kept 18 cores busy on average. Coming back then cost up to 12 s, probably because the reboots queued for the kernel and the processors.
 And it had a fault that e7ce5d64 had just brought in. A standby with a pinned cut wanted 5 MiB to spare, so on a full host it never advanced, and the run waited for it. That was seen in a run here, and 37b4344b mends it.
 The runs in the table above have that fault too. **No fair comparison of the two builds has been made.**
 
 ## What stands in the way
 
 - **Headers.** Links carry 94% of data, and the best schedule assumes 99%. That is 1.5 s of the row of slow moves, or 0.04. The rest is two senders on one destination, and each host's last handoff.
-- **A fixed 0.25 to 0.45 s a host,** for two round trips before it is handed out, the worker's start, and its reports afterwards. That is 13% of `standbys`, where a turn takes 4 s. With a reboot of 15 minutes it is nothing.
+- **A fixed 0.3 to 0.5 s a host,** for two round trips before it is handed out, the worker's start, and its reports afterwards. That is 13% of `standbys`, where a turn takes 4 s. With a reboot of 15 minutes it is nothing.
 - **The canary,** for which two places wait up to one reboot.
-- **Room in a full fleet.** A host of `full` has 7.2 MiB where the best schedule has 8, because of the reserve and of 76 to 170 KiB of files for each copy. The model takes 1.3 to 1.5 with that much.
+- **Room in a full fleet.** A host of `full` has 7.2 MiB where the best schedule has 8, because of the reserve and of 76 to 170 KiB of files for each copy. The model took 1.1 to 1.3 with 7.7 MiB, and 1.3 to 1.5 with 6.9.
 - **The search.** Ten times as many tries take the model from 1.28 to 1.22 on `giants`, and from 1.21 to 1.18 on `standbys`. The first hosts are chosen after 0.3 s.
 - **A return can lose its stale copy** between the scheduler's look and its move, and is then sent whole. That cost 12 to 58 MiB in two runs of `giants`.
