@@ -131,6 +131,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
 | [records ahead](records-ahead.md) | backlogs are sent and a standby is folded before a handoff, so its pause carries only the last additions |
 | [backups](backups.md) | a backup's changes are a backlog that is never sent, and its instant need not be exact |
+| [snapshot times](snapshot-times.md) | old blocks are saved while the image takes the batch before; what a snapshot costs a guest and a move |
 | [snapshot transfer](snapshot-transfer.md) | a replica gets a snapshot as its difference from an instant that it has |
 | [reverts](reverts.md) | a revert waits for no standby, and one that is started from before its end does it again |
 | [snapshots](snapshots.md) | a copy releases a snapshot only on the record's word, and the reports say who holds it |

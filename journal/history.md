@@ -36,7 +36,7 @@ Each cell spans three runs, which took turns with those of 6d85be04.
 | three | 4.6 to 5.0 | 19 to 22 | 2,100 | 1,044 |
 
 A first overwrite is a read and two writes in place of one write, and this drive spends about as long on each. So a guest keeps 0.4 to 0.5 of its rate here, and not the 0.8 that snapshots should reach on a drive with time to spare.
-That has not been measured. A batch's old blocks are read, then appended, then synced, and only then is the batch written, so the next step is to overlap those stages.
+That has not been measured. A batch's old blocks are read, then appended, then synced, and only then is the batch written, so [those stages now overlap](snapshot-times.md).
 
 2,048 commits of one block took about 2,070 flushes with no open backup, and 2,350 to 2,410 with one. The others are those of the layer, for which no commit waits.
 

@@ -36,6 +36,7 @@ A handoff keeps new snapshots waiting from its last question until its gate is c
 ## What went wrong
 
 - A resumed transfer also resumed an anchor that the owner had refused, so one lost race stopped a move for good. An offer now counts as unfinished only once it has been accepted.
+- A repair makes a replica doubt its snapshots at once, but its blocks arrive later and move no position. A new anchor could still have had the wrong block, so a replica that is known to differ is sent nothing.
 - The fill log seemed a danger, since its recovery erases blocks. It does so through `Image::write`, so the history saves them like any others.
 
 ## Cost
