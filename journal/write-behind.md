@@ -60,3 +60,9 @@ These are medians, with the worst run in brackets, on twelve cores of a busy mac
 | The standby makes its periodic sync before it buffers the next frame, and not after | 1 MiB, in two sittings of three runs | 1,101 (1,015); 1,279 (1,214) | 1,448 (1,046); 1,277 (1,200) | no |
 | Large writes are copied 64 KiB at a time, which this C library does faster | 1 MiB with no replica | 4,423 (4,156) | 4,910 (4,903) | no, since a real guest's segments are that small anyway |
 | The same | 1 MiB, in those two sittings | 1,448; 1,277 | 1,334; 1,357 | |
+
+## Under other loads
+
+- **Twenty busy disks** of 2 TiB, each with a standby and all moving at once (`footprint --tls --disks 20 --scale 0.25`, one run): the source's agent peaked at 574 MiB with its page cache, and mapped about 107 MiB more of `/dev/shm`. The destination took 448 MiB, and the standbys' host 416.
+- **PostgreSQL with a sync standby** kept 0.64 (0.55) of its transactions with one client, and 0.79 (0.54) with eight, where 0.8 is wanted. That is the median and the worst of three runs on twelve cores of a busy machine.
+- **Torture** with only power cuts and failed syncs passed two runs, with 491 power cuts, 100 failing syncs and 185,000 flushes. An earlier run of nine faults reported `MoveFaked`, for a promotion that had rightly been refused just after its standby was replaced. The checker is the suspect, but that was not shown.
