@@ -97,6 +97,8 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [controller-cost](controller-cost.md) | alerts, grants, roll calls and placement follow what changes; what an order of 6,000 moves costs |
 | [views](views.md) | readers of the controller's state get a copy that shares its structure, in place of a lock |
 | [small-reports](small-reports.md) | written hosts' reports, patient agents, large orders and rollouts; why 10,000 hosts still fill the leader |
+| [pulses](pulses.md) | where the leader's time goes; a calm host sends only numbers; a convoy at the state's lock; what stops 10,000 hosts |
+| [fine-print-of-hosts](fine-print-of-hosts.md) | rare limits of storage, drives, names, etcd and restores that the manual leaves out |
 - [where-the-time-goes](where-the-time-goes.md): an evacuation of 300 of 2,000 real agents on separate machines, phase by phase.
 | [busy-leader](busy-leader.md) | a leader keeps its lease, and hosts join and get their orders, while it is overloaded |
 | [scale](scale.md) | what gave way on the road to 2,000 hosts, and then to 10,000 |

@@ -454,3 +454,56 @@ These hosts are *light agents*, which speak the real protocol but store nothing.
 
     tidewater-fleet run --light --hosts 10000 --racks 250 --evacuate 300 --trials admitted,leader
     tidewater-fleet run --hosts 2001 --disks-per-host 4 --evacuate 300 --trials rollout
+
+## Figures that the manual had until 229de482
+
+Each is from one run on a Zen 3 virtual machine with 32 cores, and a figure in bold misses its target.
+
+### Patching a fleet, at bbaefb34 and 8d93bc86
+
+    tidewater-fleet rollout run lab/workloads/fleet-mixed.json --under /dev/shm    # as root
+    tidewater-fleet rollout generate full fleet.json --seed 702                    # another fleet to run
+
+Each fleet has 18 real agents and writing guests, but holds only about 1 GiB, and a reboot takes seconds. Rollouts have `--keep-standbys` unless the row says otherwise. The *best* is the best schedule known.
+The first row is of bbaefb34, which ran alone and [took turns with the last release](costs-of-the-bug-round.md#the-second-series). That took 1.01 (1.05) times the best. The other fleets ran side by side at 8d93bc86, and probably take longer now.
+Cells read "median (worst)" of three rounds, whose generated fleets had the new seeds 702 to 704.
+
+| fleet | time over the best | bytes over the best | the dry run's error | hosts' fills afterwards |
+| --- | --- | --- | --- | --- |
+| the target | 1.25 | 1.1 | 20% | |
+| `fleet-mixed` | 1.14 (1.21) | 0.95 (0.99) | 12% (14%) | 39 to 82% |
+| the same, moving standbys too, as is the default | 1.08 (1.14) | 1.10 (1.11), with no target | 1% (1%) | 35 to 83% |
+| `uneven` | 1.14 (1.18) | 0.98 (1.00) | 7% (8%) | 59 to 88% |
+| `giants`: huge VMs | 1.19 (1.25) | 1.02 (1.02) | 8% (9%) | 66 to 91% |
+| `standbys` | **1.27** (1.27) | 1.03 (1.10) | 8% (10%) | 61 to 89% |
+| `full`: every host is 90% full | 1.21, **2.02, unfinished** | 1.02, 1.03 | 4%, **31%** | 76 to 96% |
+
+**Two of the three full fleets went wrong.** One was still draining its last host when it was stopped after 170 s. In the other, a VM came to a host that had begun to empty, as a rollout's [last resorts](../docs/rollouts.md#where-the-vms-go-and-how-long-it-takes) allow but the benchmark does not.
+A fourth `giants` took **1.38** at 02702c25. In every run that ended, every byte was right, no guest met an error, and no VM was handed over more than twice.
+
+    tidewater-fleet run --hosts 2001 --disks-per-host 4 --evacuate 300 --trials rollout --under /dev/shm
+
+At 8d93bc86 this patched 2,000 real agents in 436 s, with 300 out at once and 15,510 moves. All 8,004 disks, which were nearly empty, read back right. A guest's longest write took 4.9 s, and `disk show` had a p99 of **59 ms**.
+The rollout nearly stood still for over a minute near its end, and gave no useful estimate of the time left.
+
+In [the scheduler's model](rollout-schedule.md#at-full-size), 2,000 hosts of 22 TB take 5.5 to 6.9 days with 30 out, and 21 to 25 hours with 300 out and 30 down. The targets are 7 days and 48 hours.
+
+### An agent, at 8d93bc86
+
+    tidewater-fleet run --hosts 2001 --disks-per-host 4 --trials none --under /dev/shm
+
+| the mean agent, at 8d93bc86 | threads | % of a core, with a target of 0.2 | MiB |
+| --- | --- | --- | --- |
+| with four idle disks | 2.0 | 0.07 | 2.0 |
+| and one end of an idle stream to a standby | 3.4 | 0.12 | 3.2 |
+
+In [earlier runs](earlier-scale.md#what-an-agent-uses), five such streams took **0.29%**, and an agent's memory stayed between 32 and 35 MiB over 18,432 moves.
+
+### The controller, at 02702c25
+
+    scripts/controller-cost measure 2000 10000 > docs/controller-cost.csv
+    scripts/controller-cost plot < docs/controller-cost.csv > docs/controller-cost.svg
+
+![The leader's cores and memory at rest, against the number of hosts](../docs/controller-cost.svg)
+
+The two points are of idle light agents at 02702c25. The cost grows with the fleet, because each host reports once a second. With 2,000 hosts whose guests write, the leader now uses 0.55 cores and 430 MiB at rest.

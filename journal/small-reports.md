@@ -1,6 +1,6 @@
 # A busy fleet's reports, orders and rollouts
 
-Date: 2027-01-10. Status: in force, with targets missed. This goes on from [a busy leader](busy-leader.md) and [views](views.md).
+Date: 2027-01-10. Status: in force, with targets missed. This goes on from [a busy leader](busy-leader.md) and [views](views.md), and [pulses](pulses.md) goes on from it.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Readers get a view that never changes
 
-Date: 2027-01-10. Status: in force. It replaces the lock of [scale](scale.md).
+Date: 2027-01-10. Status: in force. It replaces the lock of [scale](scale.md). Since [pulses](pulses.md), a writer no longer hands its lock to readers.
 
 ## The problem
 
