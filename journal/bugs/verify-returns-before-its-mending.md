@@ -2,8 +2,7 @@
 
 Date: 2027-01-10. Status: fixed. Found by a test that failed once in CI.
 
-**How it showed.** `verify_finds_a_copy_that_has_rotted` failed once, and its output was not kept. It then passed 385 times in a row, so the cause was found by reading, and shown by giving the move a low limit.
-That this is what CI met is inferred.
+**How it showed.** `verify_finds_a_copy_that_has_rotted` failed once with "a rotten copy was called equal". It then passed 385 times in a row, so the cause was found by reading, and shown by giving the move a low limit.
 
 **Cause.** A replica's block that fails its own checksum is sent again, and does not count as a difference. But it still counted as compared, so the owner saw no reason to wait for it. The block nearly always won the race with the answer.
 
