@@ -38,7 +38,7 @@ This replaces no older mechanism. Stamps and the order of connections keep a dea
 A handoff of a disk with such a writer opens one more connection, before its pause. A tool that follows one at another address waits for up to two minutes if that one's machine has vanished while idle, behind an agent that forwards for it (`plain_writer_changes.py vanishes`).
 That agent does not know of the rival, and to probe every idle writer so sharply would disconnect guests that are only cut off for a moment.
 At first that was so for any writer that was cut off, which a test of dead guests found. Now the first rival makes the owner's kernel probe the writer's connections, and they end after 5 s of silence from then on.
-A forwarding agent that held a vanished guest's write still kept its place until TCP gave up on the probe, which `history/dead_guests_write_lands_late.py hosts` found. It now gives the place up after 5 s without a sign of life, and keeps the guest's connection.
+A forwarding agent that held a vanished guest's write still kept its place until TCP gave up on the probe, which `exports/dead_guests_write_lands_late.py hosts` found. It now gives the place up after 5 s without a sign of life, and keeps the guest's connection.
 
 The place is kept only in memory. After a restart of the owner's agent or a failover, or once the writer's host has had no session for 3 s, the address that comes first gets it, and the other waits. Two clients at one address both write.
 Until `upgrade finish`, the rule covers only clients of the owner's own agent, and raises no alert. A guest therefore belongs on an attachment.

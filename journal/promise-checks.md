@@ -78,7 +78,7 @@ The parts were storm, trials, strict, drills, with the seed 7 and the scale 1. C
 Every report was a known defect whose fix had not landed yet: promises 11 (P35), promises 9 (P60), controller 12 (P81), security 11 (P95), upgrades 3 (P119) and security 15 (P120).
 
 A new story, played alone, found a **new bug of rank 3** here and at 7da652d4. After a reverted imported image has been noticed, `copy_quarantined` ends within a second, and `copy_missing`
-says that the copy's directory is gone (P87). Nothing wrong is served. Its script is `promises/reverted_import_is_called_missing.py`. The story had first accepted an alert that fired for only a moment,
+says that the copy's directory is gone (P87). Nothing wrong is served. Its script is `backups/reverted_import_is_called_missing.py`. The story had first accepted an alert that fired for only a moment,
 as it did in this run. It now looks again after 3 s.
 
 ## db6ba00f, on 2027-01-05 at 17:53
@@ -93,7 +93,7 @@ The parts were storm, trials, strict, drills, with the seed 9 and the scale 1. C
 | --- | --- |
 | P35, P81, P95, P119, P120 | The known defects promises 11, controller 12, security 11, upgrades 3 and security 15. |
 | P87 | The new bug above. |
-| P60 | **What is left of promises 9,** of rank 3. Given just after the owner's power cut, `disk attach` believes the owner's last report, and prints an export that never works. Its script is `promises/attach_just_after_power_cut_prints_dead_export.py`. |
+| P60 | **What is left of promises 9,** of rank 3. Given just after the owner's power cut, `disk attach` believes the owner's last report, and prints an export that never works. Its script is `reports/attach_just_after_power_cut_prints_dead_export.py`. |
 | P78 | A flaw in the check. The storm tried only once to detach a host whose guest it had fenced. That is refused just after the host's agent has restarted, and a restore undoes it, so `attachment_left_behind` was right. The storm now keeps detaching such hosts while it is calm, and the alert still counts against it. |
 
 ## b73e243d, on 2027-01-05 at 18:03

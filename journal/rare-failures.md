@@ -22,4 +22,4 @@ The causes have their own files in `bugs/`, and [narrower-excuses](narrower-excu
 - A sync standby that stalls for 0.7 s is rightly given up. A test that fails its owner in just that moment is refused its promotion.
 - A stall of the shared drive for 3 s makes a move with `--give-up 3s` fail early. That happened once, at a load of 530.
 - New causes were still turning up at the end, though more slowly. The chance that a whole run fails has not been measured again.
-- The story `findings/evacuation_waits_for_a_slow_destination.py proxy` is listed as fixed, but missed its limit of 1.33 in both runs on a busy machine, with 1.45. [Its cause](bugs/each-move-finds-a-slow-destination-anew.md) was found later.
+- The story `moves/evacuation_waits_for_a_slow_destination.py proxy` is listed as fixed, but missed its limit of 1.33 in both runs on a busy machine, with 1.45. [Its cause](bugs/each-move-finds-a-slow-destination-anew.md) was found later.

@@ -5,7 +5,7 @@ Date: 2027-01-08. Status: in force.
 ## The problem
 
 A failing drive is the usual reason to evacuate one host, and the order made its guests' stalls many times longer. The trial is
-`lab/defects/findings/evacuating_a_failing_drive_stalls_its_guests.py`: four guests share a drive of 100 requests a second, and flush after every 16 writes.
+`lab/defects/drives/evacuating_a_failing_drive_stalls_its_guests.py`: four guests share a drive of 100 requests a second, and flush after every 16 writes.
 Before the order their longest stall is 0.1 to 0.3 s.
 
 **The first guess was the copy's reads, and it was mostly wrong.** The larger cause was tracking. An untracked guest has one request on the drive. A tracked one is answered from memory, so it runs

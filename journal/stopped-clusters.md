@@ -32,7 +32,7 @@ every copy must survive, so the checks for edits and reverts did not change. Thr
   So `copied-from` marks the image until the copy has won an epoch or has saved a checkpoint.
 
 Copying only after the roll call would have avoided the last, but needs a new state in the owner's and the replica's machines. The files of one drive are copied side by side, because one that hangs must not hold up the others.
-A tenth of the drive still stays free. Using the 2% of `--fill-max` would serve more disks, but brings back the errors of thin guests that `testers/migrations_fill_the_drive.py` shows.
+A tenth of the drive still stays free. Using the 2% of `--fill-max` would serve more disks, but brings back the errors of thin guests that `hypervisors/migrations_fill_the_drive.py` shows.
 
 ## Samples
 

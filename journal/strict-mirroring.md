@@ -5,7 +5,7 @@ Date: 2027-01-10. Status: in force. It narrows what [convergence](convergence.md
 ## The problem
 
 In active mirroring a write goes to both sides before it is acknowledged. Here a guest could always be a window of up to 32 MiB ahead, so a move showed `ready` while only its source had an acknowledged
-write (`audit/known/write_is_acknowledged_before_its_destination_has_it.py`). No data was at risk, because a destination cannot take the disk alone.
+write (`moves/write_is_acknowledged_before_its_destination_has_it.py`). No data was at risk, because a destination cannot take the disk alone.
 
 ## Options
 

@@ -41,7 +41,7 @@ ruled the processors out, and until then the answer is "not known".
 
 ## Each cause, injected alone
 
-`lab/defects/findings/slowness_has_no_cause.py` runs real processes. These runs were on a machine with a load of about 150 on 32 cores. Each cause had over 70% of the time in five looks in a row.
+`lab/defects/reports/slowness_has_no_cause.py` runs real processes. These runs were on a machine with a load of about 150 on 32 cores. Each cause had over 70% of the time in five looks in a row.
 
 | fault | named | shown | the guest's own clock |
 | --- | --- | --- | --- |

@@ -19,7 +19,7 @@ The test is `a_forced_start_reuses_no_epoch_that_is_ahead_of_the_generation`.
 
 ## A copy on a silent host
 
-Such a copy's epoch is known only by the clock, so a forced start can still get the same one or a lower one. `audit/recovery/forced_start_under_a_slow_clock.py` shows both.
+Such a copy's epoch is known only by the clock, so a forced start can still get the same one or a lower one. `ownership/forced_start_under_a_slow_clock.py` shows both.
 That alone did no harm. The record names the owner by its copy's id, and the other copy was kept when it returned, even during a restart of the registry.
 
 It did once the registry was lost a third time. The roll call then chose the higher epoch, and served old data. Now, if two live owners answer and one has skipped the other's forced start without knowing of it, the disk waits for an operator.

@@ -6,7 +6,7 @@ Date: 2027-01-09. Status: fixed. Found by independent testing of recovery.
 
 The alert now advises `join`, which renews every certificate of a machine. The leader also makes a new connection to each member every 5 s, and the alert fires until the certificate that each shows is renewed.
 
-The test is `a_renewal_leaves_no_certificate_to_expire_even_on_a_machine_that_was_down`, which follows the runbook word for word. The stories are `audit/recovery/advised_renewal_leaves_etcds_certificate_to_expire.py` and `audit/security/etcds_certificate_expires_unwatched.py`.
+The test is `a_renewal_leaves_no_certificate_to_expire_even_on_a_machine_that_was_down`, which follows the runbook word for word. The stories are `security/advised_renewal_leaves_etcds_certificate_to_expire.py` and `security/etcds_certificate_expires_unwatched.py`.
 
 ## Cost
 

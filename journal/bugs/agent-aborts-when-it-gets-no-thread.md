@@ -15,4 +15,4 @@
 | Wait in every `pthread_create` | Tokio holds its pool's lock, so a busy pool could never free the thread that it waits for. |
 | A pool of our own | It would replace tested code on the data path, for the sake of a rare fault. |
 
-**Test.** The story `audit/reports/agent_aborts_when_it_gets_no_thread.py`.
+**Test.** The story `hosts/agent_aborts_when_it_gets_no_thread.py`.

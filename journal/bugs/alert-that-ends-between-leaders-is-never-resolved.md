@@ -8,6 +8,6 @@
 
 **Fix.** A new leader starts from the alerts that the history leaves open, and keeps each until it can judge it ([the design](../one-source-of-alerts.md)). It then resolves them like its own. The rule about repeats is gone.
 
-**Test.** `an_alert_that_ends_between_two_leaders_is_resolved_in_the_history`, and the story `audit/user/alert_that_ends_between_leaders_is_never_resolved.py`.
+**Test.** `an_alert_that_ends_between_two_leaders_is_resolved_in_the_history`, and the story `reports/alert_that_ends_between_leaders_is_never_resolved.py`.
 
 **Cost.** A new leader reads the open alerts from the history. One that has ended meanwhile keeps firing until the leader can judge it.

@@ -8,6 +8,6 @@
 
 **Fix.** `monitoring/pushing.rs` trusts the system's authorities and the cluster's, and logs the reasons for a failure. It also pushes an empty list, so that `tidewater_alertmanagers_failing` and its rule show a broken path before it is needed. No scheme means HTTP.
 
-**Test.** The story `audit/user/alertmanager_on_https_gets_no_alert.py`.
+**Test.** The story `reports/alertmanager_on_https_gets_no_alert.py`.
 
 **Cost.** Alertmanager gets a push even when no alert fires.

@@ -16,7 +16,7 @@ Each snapshot keeps the checksums of its saved blocks in a sparse file with no n
 
 ## Test
 
-`lab/defects/audit/core/backup_reads_a_flipped_bit_in_a_saved_block.py`
+`lab/defects/damage/backup_reads_a_flipped_bit_in_a_saved_block.py`
 
 ## Cost
 

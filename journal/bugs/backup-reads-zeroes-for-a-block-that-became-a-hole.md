@@ -16,7 +16,7 @@ Each caller that skipped a hole had to check it against the checksums. The savin
 
 ## Test
 
-`lab/defects/audit/recovery/backup_reads_zeroes_for_a_block_that_became_a_hole.py`
+`lab/defects/durability/backup_reads_zeroes_for_a_block_that_became_a_hole.py`
 
 ## Cost
 

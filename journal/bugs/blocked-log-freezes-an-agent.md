@@ -8,4 +8,4 @@
 
 **Fix.** Every daemon queues up to 1 MiB of lines for a thread of their own, and counts those that it drops. A panic and an orderly end wait up to 2 s for that thread. The costs are one more thread, and that a killed daemon may lose its last lines.
 
-**Test.** `a_stalled_reader_holds_up_nobody_and_gets_the_oldest_lines_later`, and the story `audit/reports/blocked_log_freezes_an_agent.py`.
+**Test.** `a_stalled_reader_holds_up_nobody_and_gets_the_oldest_lines_later`, and the story `reports/blocked_log_freezes_an_agent.py`.

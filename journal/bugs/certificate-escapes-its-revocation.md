@@ -12,4 +12,4 @@ has named the replacement's serial number. Since 2027-01-10 the name [is barred]
 **The registry was lost with no backup.** The new one could not check the agents' proofs, and only raised an alert. It now takes their word during its first ten minutes, for revocations that are older than itself.
 Taking it always was not chosen, because any host could then lock the operators out at any time. In those minutes a host can still have older certificates revoked, and a new one then has to be issued.
 
-The test is the story `audit/security/certificate_escapes_its_revocation.py`, with `skew` and with `lost`. It now admits the new certificate with which it ends, and tries the old one again afterwards.
+The test is the story `security/certificate_escapes_its_revocation.py`, with `skew` and with `lost`. It now admits the new certificate with which it ends, and tries the old one again afterwards.

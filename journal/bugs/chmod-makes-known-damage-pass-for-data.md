@@ -8,6 +8,6 @@ Date: 2027-01-10. Status: fixed.
 
 **Fix.** The checksums stay whenever they [provably belong to the image](../provenance.md). Where they go, `Checksums::discard` keeps the list. Only an image that is about to be compared with its owner in full, or to be written without checksums, loses that too.
 
-**Test.** `checksums_outlast_new_attributes_and_known_damage_outlasts_a_restore`, the table in `volume/provenance/judge/tests.rs`, and `volume/chmod_makes_known_damage_pass_for_data.py`.
+**Test.** `checksums_outlast_new_attributes_and_known_damage_outlasts_a_restore`, the table in `volume/provenance/judge/tests.rs`, and `damage/chmod_makes_known_damage_pass_for_data.py`.
 
 **Cost.** A backup of an open copy may take the list before the guest overwrites a damaged block, and the image afterwards. Once it is restored, that block reads as an error, as it did when the list was taken.

@@ -8,7 +8,7 @@ Each handler checked some fields of its request, so a new field was allowed by d
 
 The gate now passes every change by Cinder or Nova through `openstack::authorize`, which names every field and refuses a call that it does not list. A label must be that of a server of Nova's, or a UUID that only volumes have. The role comes from the certificate.
 
-The test is the story `audit/security/cinder_blocks_the_failover_of_another_disk.py`.
+The test is the story `security/cinder_blocks_the_failover_of_another_disk.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ So do the reads of a clone, and those of a backup that the owner serves. A backu
 
 ## Test
 
-`lab/defects/audit/recovery/clone_fails_at_a_block_that_the_standby_has.py`
+`lab/defects/backups/clone_fails_at_a_block_that_the_standby_has.py`
 
 ## Cost
 

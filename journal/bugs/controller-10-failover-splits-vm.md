@@ -31,5 +31,5 @@ At first only a standby that was in sync reported more often. With async standby
 live host then never ended. Now every host with a held promotion reports often. The test is `a_host_that_is_alive_hands_over_to_asynchronous_standbys_on_many_hosts` in `lab/acceptance`.
 
 The manual had been changed to allow for the age of the report. It has its promise back, and the code does not keep that yet. Each standby wins its disk with a request of its own, and nothing bounds
-the time between the first and the last. `controller/failover_splits_vm_after_release.py` delays those requests, and splits a VM whose standby's host died a second before any disk changed hands.
+the time between the first and the last. `upgrades/failover_splits_vm_after_release.py` delays those requests, and splits a VM whose standby's host died a second before any disk changed hands.
 No shorter interval can mend that. The standbys' requests would have to be collected, and granted in one transaction.

@@ -17,7 +17,7 @@ Silence alone is not enough, because a lone controller whose hosts are all down 
 
 ## Test
 
-`etcd::a_leader_that_nobody_can_reach_makes_way_for_another` in the controller's API tests, and `lab/defects/controller/unreachable_leader_never_resigns.py`. Each was seen to fail without the fix.
+`etcd::a_leader_that_nobody_can_reach_makes_way_for_another` in the controller's API tests, and `lab/defects/registry/unreachable_leader_never_resigns.py`. Each was seen to fail without the fix.
 
 ## Cost
 

@@ -17,8 +17,8 @@ as soon as there is a lag alert to show.
 
 ## Test
 
-`a_new_leader_shows_a_lag_alert_before_it_can_call_the_silent_owner_down` in `crates/controller/tests/api/standbys.rs`, and the scripts `lab/defects/controller/lag_alert_is_late_when_leader_dies_with_owner.py` and
-`lab/defects/promises/lag_alert_is_late.py`.
+`a_new_leader_shows_a_lag_alert_before_it_can_call_the_silent_owner_down` in `crates/controller/tests/api/standbys.rs`, and the scripts `lab/defects/registry/lag_alert_is_late_when_leader_dies_with_owner.py` and
+`lab/defects/reports/lag_alert_is_late.py`.
 
 ## Cost
 

@@ -35,7 +35,7 @@ when its agent stops. Its files are left as they are.
 ## Attempts to break it
 
 The first fix had a hole. systemd started the old machine's agent again every second, and that took the name back as soon as its successor had been silent for 5 s. The successor then
-stopped in its turn, so a short partition cost its guests their disks (`lab/defects/controller/replaced_host_takes_its_name_back.py`).
+stopped in its turn, so a short partition cost its guests their disks (`lab/defects/hosts/replaced_host_takes_its_name_back.py`).
 
 A host's entry now also stores its last 16 former directories. One of those gets the name back only on the registered machine, as when a drive is mounted again or moved there. At the registered address,
 it is turned away once the registered agent has been heard since its own first try. An agent that is superseded exits with 2, which systemd does not restart. The tests are

@@ -16,7 +16,7 @@ None has been tried. Shorter timeouts would cost a sound standby its guarantee w
 
 ## Test
 
-`lab/defects/findings/hung_drive_holds_a_guest.py standby crawling` is expected to fail.
+`lab/defects/drives/hung_drive_holds_a_guest.py standby crawling` is expected to fail.
 
 ## Cost
 

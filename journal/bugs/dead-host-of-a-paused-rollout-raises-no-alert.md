@@ -8,6 +8,6 @@
 
 **Fix.** `Stored::explains_silence` decides that for both the rollout and the alerts. With `--exec` only a host that was taken counts. Without it, an orchestrator need not say that it has begun, so a death within `--host-timeout` of becoming ready still looks like a patch, and ends in `patch_failed`.
 
-**Test.** `a_host_that_no_worker_has_taken_is_not_down_for_its_patch`, and the story `audit/user/dead_host_of_a_paused_rollout_raises_no_alert.py`.
+**Test.** `a_host_that_no_worker_has_taken_is_not_down_for_its_patch`, and the story `rollouts/dead_host_of_a_paused_rollout_raises_no_alert.py`.
 
 **Cost.** With `--exec`, a ready host that is taken down before a worker has it raises an alert.

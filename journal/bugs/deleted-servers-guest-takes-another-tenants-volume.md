@@ -21,4 +21,4 @@ A process that an agent of version 10 had fenced already is not known to the new
 
 ## Tests
 
-`ownership/tests/guests.rs` has the rules, and `handovers/fenced_guest_reboots.py` plays them on real agents. The model catches `RebootAfterFence` and `UnstoredGuests`.
+`ownership/tests/guests.rs` has the rules, and `hypervisors/fenced_guest_reboots.py` plays them on real agents. The model catches `RebootAfterFence` and `UnstoredGuests`.

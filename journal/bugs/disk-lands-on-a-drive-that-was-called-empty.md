@@ -8,6 +8,6 @@
 
 **Fix.** A relocation is called off when its destination is being emptied, and that drive is not empty until the agent has reported so.
 
-**Test.** `lab/defects/audit/core/disk_lands_on_a_drive_that_was_called_empty.py`.
+**Test.** `lab/defects/drives/disk_lands_on_a_drive_that_was_called_empty.py`.
 
 **Cost.** A relocation that is called off loses its progress, and emptying a drive waits for a report.

@@ -8,6 +8,6 @@
 
 **Fix.** The source also asks each host whose attachment has a process, and a host answers for any disk that is attached to it.
 
-**Test.** The story `audit/exports/disk_moves_out_of_reach_of_an_idle_nbd_guest.py`.
+**Test.** The story `exports/disk_moves_out_of_reach_of_an_idle_nbd_guest.py`.
 
 **Cost.** A handoff waits for the probes of more hosts.

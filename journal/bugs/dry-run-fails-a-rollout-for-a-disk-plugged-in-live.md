@@ -16,7 +16,7 @@ It also reads the disks that the service reports for each guest.
 
 ## Test
 
-`lab/defects/audit/libvirt/dry_run_fails_a_rollout_for_a_disk_plugged_in_live.py`
+`lab/defects/hypervisors/dry_run_fails_a_rollout_for_a_disk_plugged_in_live.py`
 
 ## Cost
 

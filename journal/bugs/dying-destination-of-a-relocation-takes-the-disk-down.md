@@ -8,6 +8,6 @@
 
 **Fix.** The destination holds the copy only once it has answered after the commit, and an unmarked copy is opened even if a marked one cannot be deleted.
 
-**Test.** `lab/defects/audit/core/dying_destination_of_a_relocation_takes_the_disk_down.py`.
+**Test.** `lab/defects/drives/dying_destination_of_a_relocation_takes_the_disk_down.py`.
 
 **Cost.** The destination must answer once more after the commit. A directory that cannot be deleted keeps its space.

@@ -17,7 +17,7 @@ Once a move has lagged, the others to that host go elsewhere too, if over three 
 
 ## Test
 
-The story `findings/evacuation_waits_for_a_slow_destination.py proxy`, which showed the bug in two runs of three. With the fix, six runs on a busy machine took 1.14 to 1.31 times what the links need, so little margin is left.
+The story `moves/evacuation_waits_for_a_slow_destination.py proxy`, which showed the bug in two runs of three. With the fix, six runs on a busy machine took 1.14 to 1.31 times what the links need, so little margin is left.
 A first fix covered only moves that were waiting for their turn at that moment, and missed the limit in one run of five.
 
 ## Cost

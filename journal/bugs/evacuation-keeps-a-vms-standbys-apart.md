@@ -16,7 +16,7 @@ Mending compared standbys only with standbys, and replacements only with replace
 
 ## Test
 
-The story `audit/promises/evacuation_keeps_a_vms_standbys_apart.py`.
+The story `standbys/evacuation_keeps_a_vms_standbys_apart.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The note of a save names only the disks that the domain has.
 
 ## Test
 
-`lab/defects/audit/libvirt/evacuation_outdates_memory_saved_after_an_unplug.py`
+`lab/defects/hypervisors/evacuation_outdates_memory_saved_after_an_unplug.py`
 
 ## Cost
 

@@ -6,7 +6,7 @@ Cinder connects one volume at a time, so one was promoted before another was fou
 
 The driver now checks all of the server's volumes before it promotes one. A standby that fails between two promotions still leaves only the first promoted, which loses nothing.
 
-The test is the story `audit/openstack/evacuation_promotes_only_some_volumes.py`.
+The test is the story `openstack/evacuation_promotes_only_some_volumes.py`.
 
 ## Cost
 

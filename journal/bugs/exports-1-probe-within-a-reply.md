@@ -17,7 +17,7 @@ The session knows when it is within a reply, and `probe` then says that it has n
 
 ## Test
 
-`a_client_that_half_closes_within_a_reply_is_sent_nothing_but_its_data` in `crates/nbd/tests/empty_pool.rs`, and `lab/defects/exports/tenant_crashes_agent_with_half_close.py`.
+`a_client_that_half_closes_within_a_reply_is_sent_nothing_but_its_data` in `crates/nbd/tests/empty_pool.rs`, and `lab/defects/durability/tenant_crashes_agent_with_half_close.py`.
 
 ## Cost
 

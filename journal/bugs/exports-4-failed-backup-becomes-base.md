@@ -19,7 +19,7 @@ An outcome never changes.
 ## Test
 
 `only_a_backup_that_has_ended_well_is_a_base` in `crates/ownership/src/backups.rs`, `backups::exports::a_backup_that_has_failed_is_no_base_and_never_ends_well` in `lab/acceptance`, and
-`lab/defects/exports/failed_backup_becomes_base.py`.
+`lab/defects/backups/failed_backup_becomes_base.py`.
 
 Three older tests expected an exact bitmap since a backup that was still open. They now end that backup first, and expect the same bitmaps.
 

@@ -16,7 +16,7 @@ The loop yields after each request, so a neighbour waits for one copy at most, a
 
 ## Test
 
-`stopping_a_ring_with_unanswered_requests_gives_the_threads_other_guests_their_turns` in `crates/vhost/tests/vhost/restarts.rs`, and `lab/defects/exports/hostile_guest_stops_neighbours.py`.
+`stopping_a_ring_with_unanswered_requests_gives_the_threads_other_guests_their_turns` in `crates/vhost/tests/vhost/restarts.rs`, and `lab/defects/security/hostile_guest_stops_neighbours.py`.
 
 ## Cost
 

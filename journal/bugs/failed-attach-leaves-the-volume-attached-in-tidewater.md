@@ -6,7 +6,7 @@ The owner's agent died during an attach. The registry had the attachment, but Ci
 
 [The loop that compares both sides](../agreeing-with-cinder.md) now removes such an attachment and its label, and so does a deletion.
 
-The test is the story `audit/openstack/failed_attach_leaves_the_volume_attached_in_tidewater.py`.
+The test is the story `openstack/failed_attach_leaves_the_volume_attached_in_tidewater.py`.
 
 ## Cost
 

@@ -36,7 +36,7 @@ The drive [stops until its file system has been replayed](../failed-flushes.md).
 ## Test
 
 `a_disk_without_unflushed_writes_confirms_nothing_between_a_failed_flush_and_the_replay` and the random histories of the simulation, whose drives now lose their journals.
-The stories are `volume/failed_flush_breaks_the_journal_of_ext4.py`, `volume/failed_flush_drops_metadata.py` and `volume/failed_flush_stops_its_drive.py`.
+The stories are `durability/failed_flush_breaks_the_journal_of_ext4.py`, `durability/failed_flush_drops_metadata.py` and `durability/failed_flush_stops_its_drive.py`.
 
 ## Cost
 

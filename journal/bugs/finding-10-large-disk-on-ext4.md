@@ -17,7 +17,7 @@ The size is found by seeking in an unnamed file, which Linux refuses beyond the 
 
 ## Test
 
-`lab/defects/findings/large_disk_is_placed_on_ext4.py`, and `labels_and_the_largest_file_bind_every_seat` in the controller.
+`lab/defects/drives/large_disk_is_placed_on_ext4.py`, and `labels_and_the_largest_file_bind_every_seat` in the controller.
 
 ## Cost
 

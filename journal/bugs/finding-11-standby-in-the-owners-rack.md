@@ -10,4 +10,4 @@ Placement now avoids both racks. While the move is only prepared, the owner's co
 
 ## Test
 
-`preparations.rs` in the planner's tests, and the story `findings/preparation_puts_a_standby_in_the_owners_rack.py`.
+`preparations.rs` in the planner's tests, and the story `rollouts/preparation_puts_a_standby_in_the_owners_rack.py`.

@@ -13,6 +13,6 @@ Three more places made the same mistake, though none was seen to hang: a write o
 
 Draining the ring before blocking would not do. A sync that the ring gives back stays under way until its future is polled again.
 
-**Test.** `work_that_blocks_may_wait_for_a_request_of_its_own_thread` in `storage/queue/mod.rs`. The story is `stress/first_pass_deadlocks_its_destinations_drive.py`.
+**Test.** `work_that_blocks_may_wait_for_a_request_of_its_own_thread` in `storage/queue/mod.rs`. The story is `drives/first_pass_deadlocks_its_destinations_drive.py`.
 
 **Cost.** One atomic count for each request of a blocking thread. A stream that reads a block from a snapshot may change threads for it. Neither was timed.

@@ -8,6 +8,6 @@ Date: 2027-01-09. Status: fixed. Found by independent testing of the core.
 
 **Fix.** The standby lends its point through the same salvage as a recovery (`volume/salvage.rs`), once a request has failed for 25 s. No reply may take that long, so the owner asks for the failed pieces again each second, and no longer starts over for them.
 
-**Test.** `audit/core/flipped_bit_on_a_standby_stops_a_rebuild.py`, which also checks that the block is an error and that its neighbour is right.
+**Test.** `damage/flipped_bit_on_a_standby_stops_a_rebuild.py`, which also checks that the block is an error and that its neighbour is right.
 
 **Cost.** The disk is down for 25 s more for each 16 GiB that has such a block. It needs `upgrade finish`. A stale copy that still has the block is not asked for it.

@@ -11,7 +11,7 @@ One run of the fleet `full` with seed 704 [did not end](../final-timings.md). It
 | 5,558 made-up fleets of 4 to 7 hosts, whose free space just holds any one host's disks, in random timing | All ended. |
 | 1,500 fleets of 6 to 13 hosts, some of whose VMs fit in no host's free space | None was stuck in one timing that ended in any of six others. Many need a `--max-out` above 1, so that a waiting host can make room. |
 
-A smaller case of the same kind shows every time, in `audit/fleet/full_fleet_finds_no_way_on.py`. The scheduler made room on a host by moving copies to wherever they fit, and never made room for those in turn.
+A smaller case of the same kind shows every time, in `rollouts/full_fleet_finds_no_way_on.py`. The scheduler made room on a host by moving copies to wherever they fit, and never made room for those in turn.
 So it missed an exchange between two hosts, and waited with a true reason.
 
 The last of all last resorts now tries one move ahead, among the eight roomiest hosts that stay in, and orders it if a host could then be emptied. The test is `two_hosts_exchange_vms_only_if_that_makes_enough_room`.

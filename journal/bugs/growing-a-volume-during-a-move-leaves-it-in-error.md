@@ -6,7 +6,7 @@ A disk cannot grow while it moves, and only an intent's move made way for Cinder
 
 It has the fix of [the detach](volume-cannot-be-detached-during-a-move.md).
 
-The test is the story `audit/platforms/growing_a_volume_during_a_move_leaves_it_in_error.py`.
+The test is the story `openstack/growing_a_volume_during_a_move_leaves_it_in_error.py`.
 
 ## Cost
 

@@ -8,7 +8,7 @@ A guard that holds its member back now listens on that member's port for peers, 
 
 A firewall that rejects connections still releases a member early. That is no worse than an etcd without the guard, whose lost commits [the controllers now notice](review-740-etcd-snapshot-overwrites-a-commit.md#counting-snapshots).
 
-The test is the story `audit/security/guard_waits_for_ever.py`, with `firewall` and with `replaced`.
+The test is the story `security/guard_waits_for_ever.py`, with `firewall` and with `replaced`.
 
 ## Cost
 

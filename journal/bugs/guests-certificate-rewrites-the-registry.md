@@ -14,6 +14,6 @@ A controller has no certificate but its own with which to try that.
 
 A controller begins no registry on such an etcd. An existing cluster gets `registry_unhealthy`, once its last agent is upgraded, and `upgrade finish` is refused. `tls issue` now gives every controller the name that etcd must require, and refuses it to other roles.
 
-An etcd that keeps others out only by a firewall or by its own users is refused too. So is one whose port for peers answers the leader without TLS, except on loopback, where a lone member has that port by default. A port with TLS that is advertised by a host name is not tested. Independent testing found that the first version also passed over a plain port with a name, and missed a URL that changed without a restart. `audit/fleet/plain_port_for_peers_is_misjudged.py` tests both. The alerts were checked only with etcd 3.4.23 on Go 1.19.
+An etcd that keeps others out only by a firewall or by its own users is refused too. So is one whose port for peers answers the leader without TLS, except on loopback, where a lone member has that port by default. A port with TLS that is advertised by a host name is not tested. Independent testing found that the first version also passed over a plain port with a name, and missed a URL that changed without a restart. `security/plain_port_for_peers_is_misjudged.py` tests both. The alerts were checked only with etcd 3.4.23 on Go 1.19.
 
-The test is the story `audit/security/guests_certificate_rewrites_the_registry.py`, also with `peers`, `peers plain` and `upgraded`.
+The test is the story `security/guests_certificate_rewrites_the_registry.py`, also with `peers`, `peers plain` and `upgraded`.

@@ -16,7 +16,7 @@ No grant is below a hundredth of the cap, which is what an idle host has. In a r
 
 ## Test
 
-`a_host_with_only_background_streams_keeps_a_share_beside_a_move_that_fills_the_uplink` in `controller/planner/grants.rs`, and `lab/defects/handoff/guest_on_prepared_host_hangs_without_controller.py`. Each was seen to fail without the fix.
+`a_host_with_only_background_streams_keeps_a_share_beside_a_move_that_fills_the_uplink` in `controller/planner/grants.rs`, and `lab/defects/moves/guest_on_prepared_host_hangs_without_controller.py`. Each was seen to fail without the fix.
 
 ## Cost
 

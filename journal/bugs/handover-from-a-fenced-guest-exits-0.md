@@ -7,7 +7,7 @@ A migration's source and successor were fenced, and another guest booted on the 
 The API now says in which run a holder's guest has booted. A repeated handover needs a holder that has brought memory, and a run in `--from` must lie between that boot and the holder's own run. This needs nothing new in the registry.
 The record keeps no hosts of earlier runs. So a host in `--from` still passes if the other guest has itself migrated to that destination, and a run is the exact way to name the source.
 
-The test is the story `audit/promises/handover_from_a_fenced_guest_exits_0.py`.
+The test is the story `hypervisors/handover_from_a_fenced_guest_exits_0.py`.
 
 ## Cost
 

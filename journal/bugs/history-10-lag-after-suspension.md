@@ -17,7 +17,7 @@ A VM whose hypervisor hides a pause from both of its clocks cannot know of it.
 
 ## Test
 
-`a_suspension_counts_for_the_instants_before_it_and_for_no_later_ones` in `crates/api/src/suspension.rs`, and `lab/defects/history/suspended_host_reports_too_little_lag.py`, which imitates the suspension of a real agent.
+`a_suspension_counts_for_the_instants_before_it_and_for_no_later_ones` in `crates/api/src/suspension.rs`, and `lab/defects/reports/suspended_host_reports_too_little_lag.py`, which imitates the suspension of a real agent.
 
 ## Cost
 

@@ -8,7 +8,7 @@ A controller or a member of etcd with two candidates for its host counted as on 
 
 Each candidate now counts as its host, unless another candidate has the same id of the kernel's boot, which no other machine knows. A host that lies can therefore hold patching up, but cannot free another host.
 
-The test is the story `audit/security/host_gets_the_only_controllers_host_rebooted.py`.
+The test is the story `security/host_gets_the_only_controllers_host_rebooted.py`.
 
 ## Cost
 

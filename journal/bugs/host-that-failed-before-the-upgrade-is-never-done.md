@@ -16,7 +16,7 @@ Such a host is done if all of its drives, seats and standbys work. With `--expec
 
 ## Test
 
-The story `audit/fleet/host_that_failed_before_the_upgrade_is_never_done.py`.
+The story `upgrades/host_that_failed_before_the_upgrade_is_never_done.py`.
 
 ## Cost
 

@@ -6,7 +6,7 @@ Escape sequences and line breaks in a host's rack, and in a drive's problem, cam
 
 The gate now replaces such characters with spaces in the JSON of everything that agents, libvirt services, patchers and the bridge send, except a domain's XML. Cleaning where the command line prints was not chosen, because that cannot tell a host's line break from its own, and leaves the logs out. An error of several lines is now shown as one.
 
-The tests are in `http/plain_text.rs`, and the story is `audit/security/hosts_text_controls_the_operators_terminal.py`.
+The tests are in `http/plain_text.rs`, and the story is `security/hosts_text_controls_the_operators_terminal.py`.
 
 ## Cost
 

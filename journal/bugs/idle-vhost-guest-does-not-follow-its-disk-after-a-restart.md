@@ -6,7 +6,7 @@ A hypervisor had reconnected, and its guest was idle while its disk moved and it
 
 The server opened the device, which keeps the route, only at a request. It now does so as soon as a running guest has a write session.
 
-The test is the story `audit/exports/idle_vhost_guest_does_not_follow_its_disk_after_a_restart.py`.
+The test is the story `exports/idle_vhost_guest_does_not_follow_its_disk_after_a_restart.py`.
 
 ## Cost
 

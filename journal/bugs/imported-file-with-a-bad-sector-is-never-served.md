@@ -12,6 +12,6 @@ Only an owner that serves was allowed to pass a sector on as lost. The copying a
 If the disk's record shows that the copy is the owner and that there is no standby, a failed copying is followed by one round on the open copy. That lists the bad sectors, and waits until they have lasted for 25 s.
 The copying then marks them as lost, as a move does. With a standby nothing is given up, because a later comparison could put the mark over the standby's sound sector. The file itself stays as it is.
 
-**Test.** `a_bad_sector_is_given_up_only_by_a_disks_only_copy_and_costs_no_other_block` in the simulation, and the story `audit/core/imported_file_with_a_bad_sector_is_never_served.py`.
+**Test.** `a_bad_sector_is_given_up_only_by_a_disks_only_copy_and_costs_no_other_block` in the simulation, and the story `damage/imported_file_with_a_bad_sector_is_never_served.py`.
 
 **Cost.** Such a file is read up to four times. A disk with an async standby waits until an operator promotes or removes that.

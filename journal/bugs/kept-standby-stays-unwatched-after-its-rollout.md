@@ -8,4 +8,4 @@
 
 **Fix.** No standby is skipped. `monitoring/planned.rs` marks the lag alert as planned while the host is away or the standby catches up, and holds `standby_error` back only while the host is away. P40 and the torture checker have lost their exceptions. The cost is that `alerts` and Alertmanager now have planned alerts during such a rollout. [The design](../one-source-of-alerts.md) has the options.
 
-**Test.** `a_kept_standby_lags_as_planned_only_until_its_host_is_back`, and the story `audit/user/kept_standby_stays_unwatched_after_its_rollout.py`.
+**Test.** `a_kept_standby_lags_as_planned_only_until_its_host_is_back`, and the story `rollouts/kept_standby_stays_unwatched_after_its_rollout.py`.

@@ -16,7 +16,7 @@ Such standbys may not stay, the rollout moves none, and mending waited for 15 mi
 
 ## Test
 
-The story `audit/fleet/kept_standbys_of_a_parted_vm_stall_a_rollout.py`.
+The story `rollouts/kept_standbys_of_a_parted_vm_stall_a_rollout.py`.
 
 ## Cost
 
@@ -28,4 +28,4 @@ Random orders during rollouts of a full fleet showed the same stall again. The o
 Such standbys may now stay through the patch, since waiting gives them no common point, and are brought together afterwards, within `--replace-standby-after`.
 
 The first try let them stay only while mending named its obstacle. Excusing a standby made that obstacle vanish for a few seconds, which took the excuse back, and the disks went through 26 epochs in a minute. So a standby that has been excused stays too.
-The test is `audit/fleet/parted_standbys_wait_for_each_others_hosts.py`.
+The test is `standbys/parted_standbys_wait_for_each_others_hosts.py`.

@@ -13,7 +13,7 @@ A first version named only one log, and the simulation found the kill between a 
 
 Damage to `sums.log` also took the list of damaged blocks with it. `sums.old` now repeats that list while it has any block.
 
-**Test.** `kills_cost_only_the_checksums_of_the_blocks_that_were_being_written`, `known_damage_outlasts_damage_to_the_checksums_log_unless_it_has_been_overwritten`, and `volume/kill_hides_damage.py`.
+**Test.** `kills_cost_only_the_checksums_of_the_blocks_that_were_being_written`, `known_damage_outlasts_damage_to_the_checksums_log_unless_it_has_been_overwritten`, and `durability/kill_hides_damage.py`.
 
 **Cost.** Two stores for each write, under a lock that it took already. Each open copy has one more descriptor, and from 8 to 520 KiB of shared memory. That was not timed.
 

@@ -11,6 +11,6 @@ All of the drive's disks then stayed down until a reboot, although nothing had f
 It then unmounts the visible one, and looks for the device in the mounts of every process. Only if both succeed does it shut the file system down. Otherwise that stays mounted, and the next agent goes on.
 Doubts also no longer count towards the five replays of an hour, since five kills would have left the next real failure without one.
 
-**Test.** `volume/kill_leaves_a_busy_drive_shut_down.py`, and `volume/replay_of_a_second_drive.py unknown` for a flush that did fail.
+**Test.** `durability/kill_leaves_a_busy_drive_shut_down.py`, and `drives/replay_of_a_second_drive.py unknown` for a flush that did fail.
 
 **Cost.** Guests wait up to 10 s longer after such a kill if the drive is busy. A mount namespace that has no process is not seen, and still leaves the drive shut down.

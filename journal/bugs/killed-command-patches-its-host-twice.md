@@ -13,7 +13,7 @@ Only the operator's `rollout retry` begins another turn. The cost is that such a
 **Test.** `each_command_runs_once_through_the_death_of_its_worker_and_fails_if_it_dies_too` in the acceptance tests. It replaces one that demanded the second run, and keeps its other checks.
 
 **A regression.** Independent testing showed that a supervisor whose answer was lost in an outage of the controllers gave up, and its host then failed although no command had run. A supervisor now keeps asking while the host may be its own
-and its worker lives. `audit/fleet/controllers_outage_fails_a_host_that_was_never_patched.py` tests that. If the worker ends or the rollout halts in that time, the host still fails, and needs `rollout retry`.
+and its worker lives. `rollouts/controllers_outage_fails_a_host_that_was_never_patched.py` tests that. If the worker ends or the rollout halts in that time, the host still fails, and needs `rollout retry`.
 
-**What is left.** A registry that is restored from before a host's turn has forgotten that patch, and hands the host out again once the operator resumes the rollout. `audit/fleet/restored_rollout_patches_a_host_again.py` shows that.
+**What is left.** A registry that is restored from before a host's turn has forgotten that patch, and hands the host out again once the operator resumes the rollout. `rollouts/restored_rollout_patches_a_host_again.py` shows that.
 No fix has been tried. A patch that does not reboot leaves no trace that an agent reports, so hosts would have to remember their turns for the registry.

@@ -6,7 +6,7 @@ Nova gives a migration up when it loses its connection to libvirt, and neither f
 
 The driver now waits until libvirt says how the migration has ended, and then takes that step. If libvirt does not know why the guest has ended, the server is still put in error, and nothing is handed over.
 
-The test is the story `audit/openstack/killed_libvirtd_leaves_a_running_server_in_error.py`.
+The test is the story `openstack/killed_libvirtd_leaves_a_running_server_in_error.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The search goes on until its hole is sound. A wrong hole that does not shrink co
 
 ## Test
 
-`lab/defects/audit/core/large_wrong_hole_passes_for_zeroes.py`
+`lab/defects/durability/large_wrong_hole_passes_for_zeroes.py`
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** It then sends the owner a task, which travels in orders that have the limit, and waits for the answer. Without one the command exits 3, also if the owner is down.
 
-**Test.** `a_limit_is_confirmed_only_once_the_owner_has_heard_of_it`, and the story `audit/user/limit_exits_0_although_the_owner_has_not_heard.py`.
+**Test.** `a_limit_is_confirmed_only_once_the_owner_has_heard_of_it`, and the story `reports/limit_exits_0_although_the_owner_has_not_heard.py`.
 
 **Cost.** `disk limit` waits for the owner, and exits 3 if that does not answer.

@@ -9,12 +9,12 @@ Date: 2027-01-09. Status: fixed. Found by a review of the known issues.
 **Fix.** After those 25 s the standby also waits until its owner calls, for a stream or for a tail (`agent/host/last_points.rs`). Until then each read fails with an error that says so.
 If the sector stays bad and the owner stays dead, `standby remove` gives the point up, and the image can be recovered as an unfinished one.
 
-**Test.** `mirror/long_read_errors_cost_the_last_point.py`, also with `back` and `removed`.
+**Test.** `standbys/long_read_errors_cost_the_last_point.py`, also with `back` and `removed`.
 
 **Cost.** A standby with a real bad sector starts over one reconnection later.
 
 **A wrong first try.** A standby that was being opened waited for its owner too. Independent testing of the fix showed a deadlock after a power failure of both hosts: the sound owner's roll call waited for that standby.
-So the timer decided again for such a copy, and a restart during the errors still cost the point. `audit/core/standbys_bad_sector_keeps_a_sound_owner_down.py` is the test.
+So the timer decided again for such a copy, and a restart during the errors still cost the point. `ownership/standbys_bad_sector_keeps_a_sound_owner_down.py` is the test.
 
 **The second fix.** After the 25 s such a standby is opened without its log, and keeps that. It answers roll calls with the point in its `state`, fails every read, and tries again every five seconds.
 Its VM's common point now waits for the owner too, unless the standby is being promoted. The story's `restarted` and `a_standby_that_must_keep_what_it_cannot_read_is_opened_without_it` are the tests.

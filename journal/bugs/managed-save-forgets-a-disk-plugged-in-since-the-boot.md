@@ -16,7 +16,7 @@ The note replaces only those runs of the stamp that the domain had inherited fro
 
 ## Test
 
-`lab/defects/audit/libvirt/managed_save_forgets_a_disk_plugged_in_since_the_boot.py`
+`lab/defects/hypervisors/managed_save_forgets_a_disk_plugged_in_since_the_boot.py`
 
 ## Cost
 

@@ -16,7 +16,7 @@ The replica names its unreadable blocks before it sends differing ones. The owne
 
 ## Test
 
-`lab/defects/audit/recovery/mended_standby_is_refused_its_failover.py`
+`lab/defects/damage/mended_standby_is_refused_its_failover.py`
 
 ## Cost
 

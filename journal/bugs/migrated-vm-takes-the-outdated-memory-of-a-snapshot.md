@@ -6,7 +6,7 @@ QEMU's `loadvm` leaves vhost-user disks out. In a VM that had migrated, the load
 
 A run that began as a successor expected memory for as long as it lasted. It now takes memory only until a guest in it has a write session. The host's list of guests has that, so it outlasts the agent.
 
-The test is the story `audit/exports/migrated_vm_takes_the_outdated_memory_of_a_snapshot.py`.
+The test is the story `hypervisors/migrated_vm_takes_the_outdated_memory_of_a_snapshot.py`.
 
 ## Cost
 

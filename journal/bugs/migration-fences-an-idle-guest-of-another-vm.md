@@ -7,7 +7,7 @@ A disk with one VM's label was plugged into another VM, which was paused while i
 The check for another VM's guest counted only open connections, although the record named the live process. The controller had several such checks, each with its own part of the evidence.
 Migrations, restarts, boots, detaches and restores now all ask `disks::has_guest`, which counts connections, runs and libvirt's domains.
 
-The test is the story `audit/libvirt/migration_fences_an_idle_guest_of_another_vm.py`.
+The test is the story `hypervisors/migration_fences_an_idle_guest_of_another_vm.py`.
 
 ## Cost
 

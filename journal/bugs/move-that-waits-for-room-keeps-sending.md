@@ -16,7 +16,7 @@ The destination refuses a new stream in its handshake until it has the space tha
 
 ## Test
 
-The story `audit/promises/move_that_waits_for_room_keeps_sending.py`. The source now sends 1 MiB in it.
+The story `drives/move_that_waits_for_room_keeps_sending.py`. The source now sends 1 MiB in it.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The one function that writes an entry leaves them out until the cluster has vers
 
 ## Test
 
-`lab/defects/audit/core/new_controller_shuts_the_old_one_out_before_the_finish.py`, also with `delete` and `waive`.
+`lab/defects/registry/new_controller_shuts_the_old_one_out_before_the_finish.py`, also with `delete` and `waive`.
 
 ## Cost
 

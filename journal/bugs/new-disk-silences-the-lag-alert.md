@@ -8,6 +8,6 @@
 
 **Fix.** That holds only for a standby with no measured lag. One that has a lag has a point, which can grow old.
 
-**Test.** The story `audit/promises/new_disk_silences_the_lag_alert.py`.
+**Test.** The story `standbys/new_disk_silences_the_lag_alert.py`.
 
 **Cost.** The lag alert can fire during a seeding.

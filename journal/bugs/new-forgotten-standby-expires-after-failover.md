@@ -6,7 +6,7 @@ Date: 2027-01-05. Finding: new, review 14. Status: fixed. Found by a developer w
 
 After the registry's backup, the standby's agent died and the standby was replaced on a third host. The owner and the registry were then lost while that host was down.
 The operator restored the backup, waived both hosts and promoted the old standby. The third host returned with the only copy of a flushed write. That copy was listed as
-an ordinary leftover, with no alert, and would have expired. `lab/defects/ownership/forgotten_standby_expires_after_failover.py` shows this on the real binary.
+an ordinary leftover, with no alert, and would have expired. `lab/defects/failovers/forgotten_standby_expires_after_failover.py` shows this on the real binary.
 
 ## Cause
 

@@ -16,7 +16,7 @@ The scheduler leaves such a VM where it is, and the rollout's last step, which r
 
 ## Test
 
-The story `audit/fleet/new_standby_at_home_stalls_a_return.py`.
+The story `standbys/new_standby_at_home_stalls_a_return.py`.
 
 ## Cost
 

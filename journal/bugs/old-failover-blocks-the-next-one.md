@@ -8,6 +8,6 @@
 
 **Fix.** `is_taken` decides for both orders and automatic failovers. A group that only waits gives way once the VM has a disk or an attachment on the host again. Nor does a group wait for a disk that has left its VM.
 
-**Test.** `a_failover_that_only_waits_keeps_no_vm_from_the_next`, and the story `audit/promises/old_failover_blocks_the_next_one.py`.
+**Test.** `a_failover_that_only_waits_keeps_no_vm_from_the_next`, and the story `failovers/old_failover_blocks_the_next_one.py`.
 
 **Cost.** A failover that only waits is given up for the new one.

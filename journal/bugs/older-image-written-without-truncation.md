@@ -23,7 +23,7 @@ A review then killed an agent in a long trim, on a file system that must write i
 
 ## Tests
 
-The story is `volume/restore_that_no_time_shows.py edited notrunc`, and `kill_in_a_long_trim.py` and `kills_damage_no_block.py` look for false damage. The tests are `an_older_image_that_is_written_over_a_killed_owners_without_truncation_is_not_served`, `a_write_that_has_ended_keeps_its_checksum_through_kills`,
+The story is `durability/restore_that_no_time_shows.py edited notrunc`, and `kill_in_a_long_trim.py` and `kills_damage_no_block.py` look for false damage. The tests are `an_older_image_that_is_written_over_a_killed_owners_without_truncation_is_not_served`, `a_write_that_has_ended_keeps_its_checksum_through_kills`,
 `no_kill_after_a_failed_sync_makes_a_sound_block_look_bad` and `a_block_that_was_being_written_is_taken_as_it_is_only_if_nothing_has_written_since`.
 
 ## Cost

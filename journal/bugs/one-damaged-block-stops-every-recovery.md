@@ -16,7 +16,7 @@ A recovery does the same, under the same rules: the reads must have failed for 2
 
 ## Test
 
-`lab/defects/audit/recovery/one_damaged_block_stops_every_recovery.py`
+`lab/defects/damage/one_damaged_block_stops_every_recovery.py`
 
 ## Cost
 

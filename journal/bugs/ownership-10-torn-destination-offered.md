@@ -5,7 +5,7 @@ Date: 2027-01-05. Finding: ownership 10. Status: fixed. Found by the review of 7
 ## How it showed
 
 A handoff was given up, its destination fell behind, and the source was lost during the catch-up. The forced start served a disk that had never existed
-(`lab/defects/ownership/torn_destination_is_offered_as_newest.py`).
+(`lab/defects/moves/torn_destination_is_offered_as_newest.py`).
 
 ## Cause
 

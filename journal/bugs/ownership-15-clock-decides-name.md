@@ -28,7 +28,7 @@ After the clock has gone back, a new disk's first scrub may come earlier or late
 
 ## Attempts to break it
 
-The open case has been reproduced, and is the expected failure `lab/defects/ownership/clock_gives_a_name_back_to_a_forgotten_disk.py`. The first story, `clock_decides_which_disk_keeps_its_name.py`, passes.
+The open case has been reproduced, and is the expected failure `lab/defects/hosts/clock_gives_a_name_back_to_a_forgotten_disk.py`. The first story, `clock_decides_which_disk_keeps_its_name.py`, passes.
 To tell the two apart without a clock, both the record and the copy's proof would have to say in which generation the disk was made. Generations begin at the clock's time too, so they need the same care as the ids.
 
 ## The second fix

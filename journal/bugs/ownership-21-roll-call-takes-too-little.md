@@ -4,8 +4,8 @@ Date: 2027-01-05. Finding: ownership 21. Status: fixed. Found by the review of 7
 
 ## How it showed
 
-A resize had reached only the standby (`lab/defects/ownership/restore_leaves_standby_of_another_size.py`). An imported disk had returned to its file
-(`lab/defects/ownership/restore_shows_a_wrong_path.py`).
+A resize had reached only the standby (`lab/defects/standbys/restore_leaves_standby_of_another_size.py`). An imported disk had returned to its file
+(`lab/defects/reports/restore_shows_a_wrong_path.py`).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Date: 2027-01-05. Finding: ownership 22. Status: fixed. Found by the review of 7
 
 ## How it showed
 
-One long campaign reported a missing lag alert. `lab/defects/ownership/alert_check_spans_a_gap.py` records a real standby that catches up between two views, and the checker
+One long campaign reported a missing lag alert. `lab/defects/reports/alert_check_spans_a_gap.py` records a real standby that catches up between two views, and the checker
 reported that history although a dense record showed the alert whenever it was due. The campaign's own history was not kept, so this is its likely cause and not a proven one.
 
 ## Cause

@@ -5,7 +5,7 @@ Date: 2027-01-05. Finding: ownership 4. Status: fixed. Found by the review of 7d
 ## How it showed
 
 The registry was restored from such a backup while the host to which the disk had since moved was down. After `host waive`, every controller aborted at each start
-(`lab/defects/ownership/backup_during_creation_crashes_controller.py`).
+(`lab/defects/backups/backup_during_creation_crashes_controller.py`).
 
 ## Cause
 

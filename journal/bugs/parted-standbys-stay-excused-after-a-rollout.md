@@ -4,7 +4,7 @@ Date: 2027-01-10. Found by: a run of the suite on a busy machine. Status: fixed.
 
 ## How it showed
 
-`audit/fleet/parted_standbys_wait_for_each_others_hosts.py` failed in 10 of 12 runs on two busy cores, and in none of 24 with room. The rollout had completed, but the VM's standbys stayed on two hosts without a recovery point, and their alerts were called planned.
+`standbys/parted_standbys_wait_for_each_others_hosts.py` failed in 10 of 12 runs on two busy cores, and in none of 24 with room. The rollout had completed, but the VM's standbys stayed on two hosts without a recovery point, and their alerts were called planned.
 
 ## Cause
 

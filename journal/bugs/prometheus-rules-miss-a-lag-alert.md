@@ -8,6 +8,6 @@
 
 **Fix.** The rule reads `tidewater_standby_lag_alert`, which is made from the alerts themselves.
 
-**Test.** `outlets.rs` in the controller's API tests, and the story `audit/user/prometheus_rules_miss_a_lag_alert.py`.
+**Test.** `outlets.rs` in the controller's API tests, and the story `reports/prometheus_rules_miss_a_lag_alert.py`.
 
 **Cost.** Operators must install the new rules, which read a new metric.

@@ -8,6 +8,6 @@
 
 **Fix.** The rule reads `tidewater_standby_lag_alert`, which leaves planned alerts out.
 
-**Test.** `a_kept_standby_lags_as_planned_only_until_its_host_is_back`, and the story `audit/user/prometheus_rules_page_for_a_planned_reboot.py`.
+**Test.** `a_kept_standby_lags_as_planned_only_until_its_host_is_back`, and the story `rollouts/prometheus_rules_page_for_a_planned_reboot.py`.
 
 **Cost.** Operators must install the new rules, which read a new metric.

@@ -17,7 +17,7 @@ after 15 s for one request, because sixteen of those now queue for the link.
 
 ## Test
 
-`the_copy_of_a_template_counts_against_its_racks_cap` and `a_rebuild_counts_against_the_cap_of_its_standbys_rack` in `lab/acceptance`, and `lab/defects/promises/copies_ignore_rack_cap.py`. Each was seen to fail without the fix.
+`the_copy_of_a_template_counts_against_its_racks_cap` and `a_rebuild_counts_against_the_cap_of_its_standbys_rack` in `lab/acceptance`, and `lab/defects/rollouts/copies_ignore_rack_cap.py`. Each was seen to fail without the fix.
 
 ## Cost
 

@@ -35,7 +35,7 @@ Showing the move as unfinished until the source has reported was rejected, since
 
 ## Test
 
-`moves::a_restore_shows_the_figures_that_were_shown_after_its_backup` in the controller's API tests, and `lab/defects/promises/ended_move_changes_its_figures.py`. Each was seen to fail without the fix.
+`moves::a_restore_shows_the_figures_that_were_shown_after_its_backup` in the controller's API tests, and `lab/defects/moves/ended_move_changes_its_figures.py`. Each was seen to fail without the fix.
 
 ## Cost
 

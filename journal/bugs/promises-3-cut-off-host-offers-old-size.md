@@ -18,7 +18,7 @@ A hypervisor on vhost-user-blk already waits for the owner before its first requ
 ## Test
 
 `resizing::a_host_that_has_missed_a_resize_never_offers_the_old_size` in `lab/acceptance`, `growth::a_guest_that_boots_on_a_host_which_has_missed_a_resize_sees_the_new_size` in `lab/guests`, and
-`lab/defects/promises/cut_off_host_serves_old_size.py`.
+`lab/defects/hosts/cut_off_host_serves_old_size.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ It is told only of such a VM's owners. Once it has moved them to one host, it se
 
 ## Test
 
-The story `audit/fleet/promoted_disk_stalls_its_vms_rollout.py`.
+The story `rollouts/promoted_disk_stalls_its_vms_rollout.py`.
 
 ## Cost
 

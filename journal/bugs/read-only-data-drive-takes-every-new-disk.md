@@ -8,6 +8,6 @@
 
 **Fix.** `Drive::check` uses the file `host` of a drive that has no label.
 
-**Test.** `lab/defects/audit/reports/read_only_data_drive_takes_every_new_disk.py`.
+**Test.** `lab/defects/drives/read_only_data_drive_takes_every_new_disk.py`.
 
 **Cost.** The check of drives now also runs on a lone `--data`.

@@ -6,7 +6,7 @@ The driver wrote the image through the guest's limit, and Nova gives that 20 s f
 
 The driver now lifts the limits for the copy. [The loop that compares both sides](../agreeing-with-cinder.md) puts them back if the copy fails.
 
-The test is the story `audit/openstack/rebuild_fails_if_the_volume_has_a_bandwidth_limit.py`.
+The test is the story `openstack/rebuild_fails_if_the_volume_has_a_bandwidth_limit.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The controller refuses none. A recovery keeps to the same limit as an import whi
 
 ## Test
 
-The stories `audit/fleet/recovery_is_refused_on_a_cordoned_drive.py` and `recovery_of_a_zeroed_disk_is_refused.py`.
+The stories `rollouts/recovery_is_refused_on_a_cordoned_drive.py` and `recovery_of_a_zeroed_disk_is_refused.py`.
 
 ## Cost
 

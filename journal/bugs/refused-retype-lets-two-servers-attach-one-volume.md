@@ -6,7 +6,7 @@ Cinder keeps the flag for multi-attach after the retype has failed, and the driv
 
 `connections.py` now refuses a connection unless the attachment that waits for it is of the server that has the volume.
 
-The test is the story `audit/platforms/refused_retype_lets_two_servers_attach_one_volume.py`.
+The test is the story `openstack/refused_retype_lets_two_servers_attach_one_volume.py`.
 
 ## Cost
 

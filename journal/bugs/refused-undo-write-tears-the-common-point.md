@@ -5,7 +5,7 @@ Date: 2027-01-09. Status: fixed. Found by replaying the stories of fixed defects
 ## How it showed
 
 One disk of a protected VM had been handed to its standby, whose drive then refused new data for three seconds. `vm recover` later gave that disk with a write from after the common point.
-`mirror/refused_writes_cost_the_common_point.py owner` failed in four runs of four, and passed at 805ffc35.
+`standbys/refused_writes_cost_the_common_point.py owner` failed in four runs of four, and passed at 805ffc35.
 
 ## Cause
 

@@ -8,4 +8,4 @@
 
 **Fix.** `awaits_relocation` makes the drive needed. The agent checks the destination before the commit and again after it, and gives the old directory its identity back if the drive was lost in between. That costs the waiting guest one more sync.
 
-**Test.** `lab/defects/audit/core/relocation_commits_onto_a_retired_drive.py`.
+**Test.** `lab/defects/drives/relocation_commits_onto_a_retired_drive.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** `Destination::run` has the drive probed about once a second. A failure is reported on the source too, because the space of a failed drive is not reported. The disk then leaves the host.
 
-**Test.** `lab/defects/audit/core/relocation_to_a_hung_drive_never_ends.py`.
+**Test.** `lab/defects/drives/relocation_to_a_hung_drive_never_ends.py`.
 
 **Cost.** The destination's drive is probed about once a second during a relocation.

@@ -16,7 +16,7 @@ While a standby on probation is saturated, each look also has it make one small 
 
 ## Test
 
-`lab/defects/findings/repaired_standby_stays_out_behind_a_busy_guest.py`
+`lab/defects/damage/repaired_standby_stays_out_behind_a_busy_guest.py`
 
 ## Cost
 

@@ -9,7 +9,7 @@ Date: 2027-01-09. Status: fixed. Found by a review of the known issues.
 **Fix.** A record ends the note only if a record of the same generation of the registry has had the difference. Otherwise the replica reports it, also during a roll call, and the leader stores it again.
 A failover is refused on that report alone. That gives the order between a report and a verification which [the first fix](mirror-10-difference-is-dropped.md) lacked, with no new file or message.
 
-**Test.** `mirror/restore_and_a_lost_owner_forget_a_difference.py`. Its `control` shows that a difference which has ended stays so.
+**Test.** `damage/restore_and_a_lost_owner_forget_a_difference.py`. Its `control` shows that a difference which has ended stays so.
 
 **Cost.** If a replica's agent or the registry restarts between the verification that ends a difference and the replica's next orders, the difference comes back, and takes another verification.
 

@@ -6,7 +6,7 @@ The registry was restored from before a disk's creation, and the disk's owner wa
 
 Five seconds after a restart, a missing record counted as a deletion, even if a host had not reported. A look-up by id now fails only if the deletion is on record, or if every host has reported or been waived and none has a copy. Until then the guest waits.
 
-The test is the story `audit/exports/restore_tells_a_guest_that_its_disk_is_deleted.py`.
+The test is the story `exports/restore_tells_a_guest_that_its_disk_is_deleted.py`.
 
 ## Cost
 

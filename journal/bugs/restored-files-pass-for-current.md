@@ -5,7 +5,7 @@ Date: 2027-01-09. Status: fixed. A program that does not truncate has [its own e
 ## How it showed
 
 A backup copied an image, the guest flushed a write, the agent was stopped, and the backup copied the other files. Once that was put back, the disk was served without the write and with no alert, even beside a sync standby that had it.
-The checksums did not help, because copied files lose theirs. `volume/restore_that_no_time_shows.py` shows each case.
+The checksums did not help, because copied files lose theirs. `durability/restore_that_no_time_shows.py` shows each case.
 
 ## Causes and fixes
 

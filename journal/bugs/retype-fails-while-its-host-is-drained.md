@@ -6,7 +6,7 @@ The requests about standbys made no move give way.
 
 They have the fix of [the detach](volume-cannot-be-detached-during-a-move.md).
 
-The test is the story `audit/openstack/retype_fails_while_its_host_is_drained.py`.
+The test is the story `openstack/retype_fails_while_its_host_is_drained.py`.
 
 ## Cost
 

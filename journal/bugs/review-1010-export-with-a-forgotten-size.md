@@ -16,4 +16,4 @@ The test is `an_export_is_refused_while_only_a_silent_owner_knows_its_size`, in 
 - **Review 1011.** Neither the restored record nor a restarted agent knows of an attachment that is younger than the backup. Calling every host unsafe while any record is provisional would close that, but one dead owner would then stop all maintenance. An agent could instead report the sockets that it finds as it starts.
 - **Review 1012.** A record that is made from reports has an owner that does not exist, and `disk show` prints a path for that. The manual let an operator delete an imported file that was not listed, which lost the disk. It now also asks that the disk is served. Listing the reported copies would not be enough, because the file's own host may be the silent one.
 - **Deleting a file that is in place.** A kill of the agent and a deletion just after `disk show` had dropped the path lost nothing. Nor did a deletion before `upgrade finish`, because the migration reads the open file. But if the last step then fails, the agent has closed the deleted file and removes its draft, and the disk is lost. That was shown once, with a directory in the way of the rename. It takes a deletion that the manual forbids, and a fault.
-- **The fix of review 960.** `handovers/long_lived_vm_is_refused.py` found no sound VM that is refused, in two walks of 300 steps that each used over 240 attachments. By reading, a code that wraps can only admit more, since every id since the boot is tried.
+- **The fix of review 960.** `hypervisors/long_lived_vm_is_refused.py` found no sound VM that is refused, in two walks of 300 steps that each used over 240 attachments. By reading, a code that wraps can only admit more, since every id since the boot is tried.

@@ -10,4 +10,4 @@ If the registry has forgotten the whole disk, it is one until every host has bee
 
 The cost is a host that waits needlessly, if it was detached while its agent was down, has not rebooted since, and that disk's owner is silent after a restore.
 
-The story is `handovers/forgotten_attachment_leaves_its_host_safe.py`.
+The story is `hypervisors/forgotten_attachment_leaves_its_host_safe.py`.

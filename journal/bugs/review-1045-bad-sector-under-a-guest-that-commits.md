@@ -17,4 +17,4 @@ A thick image had a second case. It zeroed the block in place of freeing it, and
 
 The test of the old way, `a_write_that_a_bad_sector_keeps_refusing_is_given_up_and_the_rest_is_served`, now has a drive that takes no write to a new block either.
 
-The story is `volume/bad_sector_stops_a_disk_that_commits.py`.
+The story is `damage/bad_sector_stops_a_disk_that_commits.py`.

@@ -10,4 +10,4 @@ The opposite went wrong too. If the guest's records overtook a slow backup of th
 Both now quarantine the copy. Nothing is served by itself, and `disk recover` gets what the image has. Passing over the log with a gap would have been simpler, but could have hidden real damage.
 A copied log that is whole and only too old was left to the roll call, until [review 1190](review-1190-a-backup-of-live-files-hid-an-older-image.md).
 
-The stories are `volume/files_without_their_log_lose_flushed_writes.py` and `volume/backup_of_a_busy_log_cannot_be_opened.py`, and the tests are in `crates/volume/tests/committing.rs`.
+The stories are `durability/files_without_their_log_lose_flushed_writes.py` and `backups/backup_of_a_busy_log_cannot_be_opened.py`, and the tests are in `crates/volume/tests/committing.rs`.

@@ -20,4 +20,4 @@ Two tests had expected such files to be served. One now stops its agent in order
 
 A backup that is written into the host's own files leaves the image the same file. Only the checksums guarded against that (1193).
 
-The story is `volume/backup_of_live_files_hides_an_older_image.py`, and the tests are in `crates/volume/tests/committing.rs`.
+The story is `backups/backup_of_live_files_hides_an_older_image.py`, and the tests are in `crates/volume/tests/committing.rs`.

@@ -14,4 +14,4 @@ A promotion then succeeded, and lost 1,023 of 1,024 flushed writes. [Review 1190
 The standby keeps its point meanwhile. So a disk that an operator recovers or forces from it before that comparison can still have an image that is older than the point,
 and [is told so](review-1230-restored-files-were-trusted-too-soon.md).
 
-The story is `volume/backup_of_a_live_standby_hides_an_older_image.py`, and the test is `no_stream_resumes_from_the_checkpoint_of_a_replica_whose_files_were_copied`.
+The story is `backups/backup_of_a_live_standby_hides_an_older_image.py`, and the test is `no_stream_resumes_from_the_checkpoint_of_a_replica_whose_files_were_copied`.

@@ -7,4 +7,4 @@ marks a standby as in sync. A pause of the standby at that moment cost the disk 
 
 The requests of guests that are waiting are now counted, and the shorter time applies only while there is one.
 
-The story is `findings/standby_of_an_idle_disk_is_given_up_early.py`, and the test is `only_a_request_that_is_still_there_counts_as_a_waiting_guest`.
+The story is `standbys/standby_of_an_idle_disk_is_given_up_early.py`, and the test is `only_a_request_that_is_still_there_counts_as_a_waiting_guest`.

@@ -19,4 +19,4 @@ The sessions still count, because a report can be a second old. A leader that do
 The probe was skipped, because the standby takes the disk alone after 4 s whatever its owner thinks. A probe by the controller before the promotion would have delayed those whose owner has just died.
 So the owner probes as for any move, which takes 2 s, and the leader aborts the promotion on its report. Only a living owner can cause that. A leader that needs over 2 s more is too late, so [the standby now asks too](standby-takes-a-disk-out-of-its-guests-reach.md).
 
-The story is `findings/unreached_host_gets_the_disk_unprobed.py`, and the tests are in `crates/controller/tests/api/slow_machines.rs`.
+The story is `hosts/unreached_host_gets_the_disk_unprobed.py`, and the tests are in `crates/controller/tests/api/slow_machines.rs`.

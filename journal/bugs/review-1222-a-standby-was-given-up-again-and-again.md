@@ -21,4 +21,4 @@ and that says so in its response to the next stream. Passing only the verdict wo
 
 That alone kept the guest fast, but the story still failed. The slow drive needed 7 s to take the new owner's stream, and the error was gone meanwhile. So the standby reports the verdict too.
 
-The story is `findings/standby_is_given_up_again_and_again.py`, and the tests are in `agent/copy/limping.rs`.
+The story is `standbys/standby_is_given_up_again_and_again.py`, and the tests are in `agent/copy/limping.rs`.

@@ -13,7 +13,7 @@ An agent that [answered](../silent-hosts.md) earned its replica the long timeout
 The drive gets 150 ms more than the host, so it is given up after 0.75 s of silence, and at least 0.4 s after the owner's own drive has answered. All askers share one write, so a hung drive holds one thread.
 A destination is given up in this way only once, because one that reaches another cutover is slow and not hung. The price is that a drive which stalls wholly for between 0.75 and 1.5 s now costs its standbys a catch-up.
 
-The story is `findings/hung_drive_holds_a_guest.py`. These are its stalls, with a debug build on a busy machine of 32 cores.
+The story is `drives/hung_drive_holds_a_guest.py`. These are its stalls, with a debug build on a busy machine of 32 cores.
 
 | the drive is that of | before, s | now, s |
 | --- | --- | --- |

@@ -14,4 +14,4 @@ But after a failover or a restart nobody can.
 | Believe any standby that was in sync | One host's word could then take a disk from its owner. |
 | **Store the proof before the gate first opens, except in a handoff** | Chosen. A start or a failover waits for two syncs that used to follow it. |
 
-The story is `ownership/promoted_owner_serves_before_storing_its_proof.py`.
+The story is `failovers/promoted_owner_serves_before_storing_its_proof.py`.

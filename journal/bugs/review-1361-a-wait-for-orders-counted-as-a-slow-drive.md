@@ -8,4 +8,4 @@ But it held the trial for 3 s, like any request for a copy, because it had no or
 
 A trial is now refused at once unless its copy is open, and a refusal proves nothing against a drive. Asking only while a stream is connected would have missed a drive that is too slow to take a stream.
 
-In `findings/restarted_standby_is_found_to_limp.py` the standby was back 14 s after the controller, and now is at the first look, after 2 s.
+In `standbys/restarted_standby_is_found_to_limp.py` the standby was back 14 s after the controller, and now is at the first look, after 2 s.

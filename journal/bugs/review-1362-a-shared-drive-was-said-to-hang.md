@@ -9,7 +9,7 @@ Six disks and their sync standbys had one drive, on a busy machine. These are th
 
 | the drive | standbys given up before | now |
 | --- | --- | --- |
-| stalls twice for 0.55 s, twenty times (`findings/shared_slow_drive_is_said_to_hang.py`) | 1, 2, 3 | 0, 2, 0 |
+| stalls twice for 0.55 s, twenty times (`drives/shared_slow_drive_is_said_to_hang.py`) | 1, 2, 3 | 0, 2, 0 |
 | takes 0.45 s for each flush, for 30 s | 7, 8, 8 | 11, 6, 7 |
 
 No drive was blamed any more. The second row gains nothing, because the timeout of 1.5 s ignores the owner's drive and gives the standby up anyway. That is documented, and was left alone.

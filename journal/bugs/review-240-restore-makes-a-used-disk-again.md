@@ -9,9 +9,9 @@ Found by a tester of the operator's tools, in session 2.
 The registry was backed up while a disk was being made, and was restored after that disk had been used and its copy had gone.
 
 - The disk was one of a `vm recover`, and had been deleted. Making it again failed, so the leader deleted the VM's other disk with its flushed writes
-  (`lab/defects/testers/restore_deletes_a_recovered_disk.py`).
+  (`lab/defects/failovers/restore_deletes_a_recovered_disk.py`).
 - The disk came from a template, and its host had lost its storage. It was copied again and served, with no alert
-  (`lab/defects/testers/restore_makes_a_used_disk_anew.py`).
+  (`lab/defects/backups/restore_makes_a_used_disk_anew.py`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 2.
 ## How it showed
 
 An imported disk was evacuated, and another image was copied over its file. `disk recover --from` exited 0 with that image's bytes
-(`lab/defects/testers/recover_reads_a_reused_import.py`).
+(`lab/defects/failovers/recover_reads_a_reused_import.py`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 2.
 ## How it showed
 
 A backup was read from a standby with a damaged block, a verification mended that, and the registry was restored to before the verification. The next incremental backup marked nothing,
-so the chain kept the damaged block (`lab/defects/testers/restore_trusts_a_damaged_backup.py`).
+so the chain kept the damaged block (`lab/defects/damage/restore_trusts_a_damaged_backup.py`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 2.
 ## How it showed
 
 A disk's host was lost with the registry, whose backup was older than the standby. Once that host was waived, `disk recover` said that no host had a copy, and no alert named the standby
-(`lab/defects/testers/waiver_hides_a_forgotten_standby.py`).
+(`lab/defects/ownership/waiver_hides_a_forgotten_standby.py`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 2.
 ## How it showed
 
 The history had an evacuation whose entry was over 512 KiB, after a smaller one. `registry restore` exited 1, because a transaction was over the limit
-(`lab/defects/testers/large_evacuations_block_a_restore.py`).
+(`lab/defects/moves/large_evacuations_block_a_restore.py`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 2.
 ## How it showed
 
 A standby was replaced while its host was down. A disk that was later recovered from it had the date of that replacement, and lacked writes from long before
-(`lab/defects/testers/recovered_disk_is_dated_too_late.py`).
+(`lab/defects/failovers/recovered_disk_is_dated_too_late.py`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by a tester of the fixes for restores and recoveries, in session 2.
 ## How it showed
 
 An imported disk moved away, and its file was overwritten. `disk recover --from` gave the new bytes if the old host's agent had been down when the disk left, or if the file was given its old time back
-(`lab/defects/testers/recover_reads_an_import_that_was_reused_unseen.py`).
+(`lab/defects/failovers/recover_reads_an_import_that_was_reused_unseen.py`).
 
 ## Cause
 

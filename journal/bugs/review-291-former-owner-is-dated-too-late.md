@@ -7,7 +7,7 @@ Found by a tester of the fixes for restores and recoveries, in session 2.
 ## How it showed
 
 A disk moved, and the registry was later lost. A disk that was recovered from the former owner had the date of the roll call, and lacked writes from long before. The same happened with an owner that
-had been rolled back and rebuilt from its standby (`lab/defects/testers/former_owner_is_dated_too_late.py`).
+had been rolled back and rebuilt from its standby (`lab/defects/ownership/former_owner_is_dated_too_late.py`).
 
 ## Cause
 

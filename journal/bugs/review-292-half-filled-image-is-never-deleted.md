@@ -7,7 +7,7 @@ Found by a tester of the fixes for restores and recoveries, in session 2.
 ## How it showed
 
 The only controller and an agent restarted while that agent was copying a template. The partial image stayed after the disk had been deleted, and nothing listed it
-(`lab/defects/testers/restart_leaks_a_half_filled_image.py`). 19d6aebb finished the creation.
+(`lab/defects/drives/restart_leaks_a_half_filled_image.py`). 19d6aebb finished the creation.
 
 ## Cause
 

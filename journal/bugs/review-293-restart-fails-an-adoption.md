@@ -7,7 +7,7 @@ Found by a tester of the fixes for restores and recoveries, in session 2.
 ## How it showed
 
 The only controller restarted after `vm adopt`, before the agent had heard of the new disk. The disk never got a copy, and the adoption failed with advice to promote a standby. Asking again failed in the same way
-(`lab/defects/testers/restart_leaves_an_adoption_without_its_disk.py`). 19d6aebb went on. No data is lost, and the guest stays on its original.
+(`lab/defects/hypervisors/restart_leaves_an_adoption_without_its_disk.py`). 19d6aebb went on. No data is lost, and the guest stays on its original.
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by a tester of the fixes for restores and recoveries, in session 2.
 ## How it showed
 
 The registry was restored to before a standby's replacement, and the owner was lost and waived. `host_down` said that `disk recover` would use the forgotten standby. It used the old one, which lacked later writes,
-and nothing named the other's host (`lab/defects/testers/recover_passes_over_a_newer_forgotten_standby.py`).
+and nothing named the other's host (`lab/defects/failovers/recover_passes_over_a_newer_forgotten_standby.py`).
 
 ## Cause
 

@@ -6,7 +6,7 @@ Found by a tester of the fixes for bad sectors, in session 2.
 
 ## How it showed
 
-Forty adjacent blocks of an image refused a write that the commit log had, and the disk was still down after 150 s (`lab/defects/volume/bad_sectors_are_given_out_again.py 40`). No data was lost.
+Forty adjacent blocks of an image refused a write that the commit log had, and the disk was still down after 150 s (`lab/defects/damage/bad_sectors_are_given_out_again.py 40`). No data was lost.
 
 ## Cause
 

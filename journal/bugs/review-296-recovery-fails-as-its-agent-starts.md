@@ -6,7 +6,7 @@ Found by a tester of the fixes for restores and recoveries, in session 2.
 
 ## How it showed
 
-An existing test failed now and then. It ran `disk recover` just after an agent's restart, and was told that the copy to recover from was gone (`lab/defects/testers/recovery_fails_as_its_agent_starts.py`).
+An existing test failed now and then. It ran `disk recover` just after an agent's restart, and was told that the copy to recover from was gone (`lab/defects/failovers/recovery_fails_as_its_agent_starts.py`).
 
 ## Cause
 

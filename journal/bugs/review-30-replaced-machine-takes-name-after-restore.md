@@ -20,7 +20,7 @@ After a restore, the old machine may hold the name until its successor is heard.
 ## Test
 
 `a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced` and `a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced` in the controller's API tests, and
-`lab/defects/controller/restore_gives_a_name_back_to_a_replaced_host.py` with and without `removed`. Each was seen to fail without the fix.
+`lab/defects/hosts/restore_gives_a_name_back_to_a_replaced_host.py` with and without `removed`. Each was seen to fail without the fix.
 
 ## Cost
 

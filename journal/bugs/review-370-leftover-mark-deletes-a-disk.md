@@ -7,7 +7,7 @@ Found by a tester of the fixes for review 290 to 296, in session 2.
 ## How it shows
 
 A data directory is copied in two passes that delete no files, the first while a disk is being filled. The agent deletes that disk's only copy when it starts on the new directory
-(`lab/defects/testers/leftover_mark_deletes_a_complete_disk.py`).
+(`lab/defects/hosts/leftover_mark_deletes_a_complete_disk.py`).
 
 ## Cause
 

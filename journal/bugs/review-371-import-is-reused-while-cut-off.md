@@ -7,7 +7,7 @@ Found by a tester of the fixes for review 290 to 296, in session 2.
 ## How it shows
 
 A disk leaves its imported file while the agent is cut off or slow, and the operator reuses the file. `disk recover --from` exits 0 with the new bytes
-(`lab/defects/testers/recover_reads_an_import_that_was_left_while_cut_off.py`).
+(`lab/defects/failovers/recover_reads_an_import_that_was_left_while_cut_off.py`).
 
 ## Cause
 

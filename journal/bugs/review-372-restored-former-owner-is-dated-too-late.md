@@ -7,7 +7,7 @@ Found by a tester of the fixes for review 290 to 296, in session 2.
 ## How it shows
 
 A disk moves away, and its old host is restored from an older backup. A disk that is recovered from there has the date of the move, and lacks earlier writes
-(`lab/defects/testers/restored_former_owner_is_dated_by_its_move.py`).
+(`lab/defects/ownership/restored_former_owner_is_dated_by_its_move.py`).
 
 ## Cause
 

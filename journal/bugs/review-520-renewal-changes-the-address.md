@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 3.
 ## How it showed
 
 A host with two addresses had joined with `--address`. The runbook's command for a renewal gave it a certificate for the other address, and wrote that address to its settings. QEMU then refused the running agent, and no alert fired
-(`lab/defects/testers/renewal_changes_a_hosts_address.py`).
+(`lab/defects/hosts/renewal_changes_a_hosts_address.py`).
 
 ## Cause
 

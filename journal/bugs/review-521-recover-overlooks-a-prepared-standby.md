@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 3.
 ## How it showed
 
 The evacuation of a standby's host had been prepared. That standby fell behind, and the owner was lost. `disk recover` used the older point, and refused `--from` the host of the replacement, which had the later writes
-(`lab/defects/testers/recover_overlooks_a_prepared_standby.py`).
+(`lab/defects/failovers/recover_overlooks_a_prepared_standby.py`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 3.
 ## How it showed
 
 The registry was restored while a backup was open whose name had been used before. The export failed its reads, but `backup end` exited 0
-(`lab/defects/testers/restored_backup_ends_well_under_its_old_name.py`).
+(`lab/defects/backups/restored_backup_ends_well_under_its_old_name.py`).
 
 ## Cause
 

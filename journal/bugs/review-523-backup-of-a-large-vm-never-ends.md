@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 3.
 ## How it showed
 
 `backup begin` worked for a VM with 65 disks, but `backup end` always exited 3
-(`lab/defects/testers/backup_of_a_large_vm_cannot_be_ended.py`).
+(`lab/defects/backups/backup_of_a_large_vm_cannot_be_ended.py`).
 
 ## Cause
 

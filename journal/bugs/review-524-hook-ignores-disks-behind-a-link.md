@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 3.
 ## How it showed
 
 `disk attach` printed a socket by its real path. The hook took a domain with that path for one that has none of Tidewater's disks, and let it start although it had last been on a host that was down
-(`lab/defects/testers/hook_ignores_disks_behind_a_link.py`).
+(`lab/defects/hosts/hook_ignores_disks_behind_a_link.py`).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Date: 2027-01-06. Finding: review 590. Status: fixed. Found by a tester of the f
 ## How it showed
 
 A disk's owner was dead, and `disk recover` failed because the standby's drive could not read a block for a moment. Half a minute later the command met one more such error, and the standby
-gave up its only recovery point at once (`lab/defects/mirror/second_read_error_costs_standby_its_point.py`).
+gave up its only recovery point at once (`lab/defects/standbys/second_read_error_costs_standby_its_point.py`).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 4, while trying to break t
 ## How it showed
 
 A host had a kept copy, and a new standby beside it. While the owner's host was down, an operator ran the two commands of the alert `copy_kept`. `disk recover --from` read the standby, and `disk discard-copy` then deleted the kept copy,
-which had the only good version of a block (`lab/defects/testers/kept_copy_is_discarded_unseen_while_the_owner_is_down.py`).
+which had the only good version of a block (`lab/defects/ownership/kept_copy_is_discarded_unseen_while_the_owner_is_down.py`).
 
 ## Cause
 

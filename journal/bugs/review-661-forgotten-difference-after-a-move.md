@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, in session 4, while trying to break t
 ## How it showed
 
 A standby differed, and had the only good version of a block. Its host was down while the registry was restored to a time before that standby, and while the disk then moved. When the host returned, its copy was listed as stale, and
-was deleted with no alert (`lab/defects/testers/forgotten_differing_standby_expires_after_a_move.py`).
+was deleted with no alert (`lab/defects/damage/forgotten_differing_standby_expires_after_a_move.py`).
 
 ## Cause
 

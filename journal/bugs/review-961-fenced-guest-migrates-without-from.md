@@ -23,5 +23,5 @@ Three guests stay unseen: a client on TCP whose host has been detached, an idle 
 
 ## Tests
 
-`a_migration_must_name_its_source_while_a_fenced_guest_may_be_alive` is in `lab/acceptance`. `handovers/source_is_not_named.py` now also demands that the holder keeps its disk, and checks the mark with a false `--from`.
+`a_migration_must_name_its_source_while_a_fenced_guest_may_be_alive` is in `lab/acceptance`. `hypervisors/source_is_not_named.py` now also demands that the holder keeps its disk, and checks the mark with a false `--from`.
 Tests that migrate the holder beside a fenced process now name it.

@@ -14,4 +14,4 @@ Both were [fixed later](revoked-key-outlasts-etcds-list.md). At first these were
 - Refusing a revocation that has no serial number would leave the key valid for controllers and agents too, just when the authority has been lost with its machine. For a name that has never been revoked, that case needs `--force` already.
 - Having the leader remove a revoked member cannot be undone, whereas today a member comes back once its certificate is renewed.
 
-The test is the story `audit/security/revoked_controller_rewrites_the_registry.py`.
+The test is the story `security/revoked_controller_rewrites_the_registry.py`.

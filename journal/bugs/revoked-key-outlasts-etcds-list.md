@@ -17,7 +17,7 @@ A controller's serial numbers come from a small series that follows from its nam
 
 ## Test
 
-The story `audit/security/revoked_key_outlasts_etcds_list.py`, and `key_revoked_before_an_upgrade_stays_out.py` beside it.
+The story `security/revoked_key_outlasts_etcds_list.py`, and `key_revoked_before_an_upgrade_stays_out.py` beside it.
 
 ## Cost
 

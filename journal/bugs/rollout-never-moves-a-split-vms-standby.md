@@ -16,7 +16,7 @@ It is also shown them if a standby has to leave and no owner has. They then go t
 
 ## Test
 
-`lab/defects/audit/fleet/rollout_never_moves_a_split_vms_standby.py`, also with `closed`.
+`lab/defects/rollouts/rollout_never_moves_a_split_vms_standby.py`, also with `closed`.
 
 ## Cost
 

@@ -16,4 +16,4 @@ Each probe makes a new connection. That costs a handshake a second for each cont
 
 ## Test
 
-The story `audit/fleet/rollout_relies_on_controllers_whose_certificates_have_expired.py`.
+The story `security/rollout_relies_on_controllers_whose_certificates_have_expired.py`.

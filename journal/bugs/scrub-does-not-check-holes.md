@@ -16,7 +16,7 @@ The same fix ends it.
 
 ## Test
 
-`lab/defects/audit/core/scrub_does_not_check_holes.py`
+`lab/defects/damage/scrub_does_not_check_holes.py`
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** After a part in which guests were held, the scrub rests for as long as points stay slow, up to 20 s, so those count. Rests take at most a fifth of the time. A comparison that an operator or a handover waits for does not rest, and still excuses late points while it lasts.
 
-**Test.** `a_scrub_rests_only_while_guests_are_held_and_never_for_good`, and the story `audit/core/scrub_hides_a_limping_sync_standby.py`.
+**Test.** `a_scrub_rests_only_while_guests_are_held_and_never_for_good`, and the story `damage/scrub_hides_a_limping_sync_standby.py`.
 
 **Cost.** A scrub that holds guests rests for up to a fifth of its time.

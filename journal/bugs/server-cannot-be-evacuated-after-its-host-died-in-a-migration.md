@@ -6,7 +6,7 @@ Only the source removed a migration's second attachment, so Cinder refused the n
 
 The evacuation's destination now removes both. The migration's destination goes first, which fences a guest that waits there.
 
-The test is the story `audit/openstack/server_cannot_be_evacuated_after_its_host_died_in_a_migration.py`.
+The test is the story `openstack/server_cannot_be_evacuated_after_its_host_died_in_a_migration.py`.
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** Between agents, the race now includes TLS and the exchange of versions. The resolver of the HTTP client races a handshake of TLS, or a request for `/healthz`. A name with one address pays nothing. The NBD source of an import still races only TCP.
 
-**Test.** The story `audit/reports/silent_address_wins_every_dial.py`, also with `peer`.
+**Test.** The story `hosts/silent_address_wins_every_dial.py`, also with `peer`.
 
 **Cost.** A name with several addresses may cost a handshake with each. One with a single address costs nothing.

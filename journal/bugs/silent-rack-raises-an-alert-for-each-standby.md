@@ -16,7 +16,7 @@ registration. A new leader is gathering for as long as any first report has come
 One alert for all groups was simpler, and was rejected: a rack that is off for a week would hide the loss of the next. For the same reason a group takes in a later host only from its own rack.
 Computing every alert and hiding most was rejected too, since a silent fleet of 10,000 would have 35,000 messages written twice a second. `alerts --all` writes them on request.
 
-**Test.** `controller/tasks/alerting/tests.rs`, on a clock that the tests set, and the story `alerts/silent_rack_raises_an_alert_for_each_standby.py`.
+**Test.** `controller/tasks/alerting/tests.rs`, on a clock that the tests set, and the story `reports/silent_rack_raises_an_alert_for_each_standby.py`.
 
 **Cost.** A host of a silent rack is not named by an alert of its own. A new leader of more than 64 hosts may take 5 s to say that a lag is unknown, where that of a small fleet takes 1.5 s.
 The new kind of alert waits for `upgrade finish`, because the last release's command line cannot read it.

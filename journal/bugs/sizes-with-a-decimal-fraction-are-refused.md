@@ -8,6 +8,6 @@
 
 **Fix.** From `M` upwards, such a size is rounded up to 4 KiB.
 
-**Test.** `sizes_are_powers_of_two`, and the story `audit/promises/sizes_with_a_decimal_fraction_are_refused.py`.
+**Test.** `sizes_are_powers_of_two`, and the story `moves/sizes_with_a_decimal_fraction_are_refused.py`.
 
 **Cost.** Nothing.

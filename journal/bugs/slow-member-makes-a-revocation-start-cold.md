@@ -11,6 +11,6 @@ A connection that had sent no whole request made each stop take 5 s, and it pass
 
 **Fix.** A guard whose turn has come waits until no other member has been down for a few seconds, and later members wait longer than earlier ones. It waits 30 s at most, since the revoked key's connections stay open meanwhile.
 
-**Test.** The story `audit/security/slow_member_makes_a_revocation_start_cold.py`.
+**Test.** The story `security/slow_member_makes_a_revocation_start_cold.py`.
 
 **Cost.** With a member that stays down on a machine that is up, those connections close 30 s later. etcd logs each look at its port during the restarts.

@@ -6,7 +6,7 @@ Nova takes any source that is shut off for a success, and the driver followed it
 
 The driver now asks libvirt before Nova's last step, and has Nova roll back if the guest has ended for another reason.
 
-The test is the story `audit/openstack/source_that_dies_in_a_migration_hands_its_volume_over.py`.
+The test is the story `openstack/source_that_dies_in_a_migration_hands_its_volume_over.py`.
 
 ## Cost
 

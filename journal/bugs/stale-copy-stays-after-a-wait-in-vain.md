@@ -7,6 +7,6 @@ If the stale copy's owner came back later than that, nobody asked for the space,
 
 **Fix.** The wish now stands for as long as writes would fail at once. The leader therefore discards the copy when its owner is sound again.
 
-**Test.** `a_wish_stands_for_as_long_as_writes_would_fail_at_once`, and the story `audit/core/stale_copy_stays_after_a_wait_in_vain.py`.
+**Test.** `a_wish_stands_for_as_long_as_writes_would_fail_at_once`, and the story `ownership/stale_copy_stays_after_a_wait_in_vain.py`.
 
 **Cost.** A stale copy may go for a guest that no longer needs the space. A write still fails at once in the moment between the owner's return and the deletion, as it did just before that return.

@@ -21,4 +21,4 @@ A silent owner is fenced as quickly as before. One that is heard costs a probe, 
 
 ## Test
 
-The story `findings/unreached_host_gets_the_disk_unprobed.py promote unheard`.
+The story `hosts/unreached_host_gets_the_disk_unprobed.py promote unheard`.

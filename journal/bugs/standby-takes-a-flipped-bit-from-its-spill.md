@@ -19,6 +19,6 @@ If such a block is found equal and is not sent again, the catch-up is dropped at
 | The image's `Checksums` | Not built. It syncs its log twice before each batch, and after a crash it takes the open blocks as they are. A spill needs neither, because whatever followed its last checkpoint is sent again. |
 | **Eight bytes for each block, at its place in a sparse file** | Chosen. It takes no memory, and a damaged entry counts as none. |
 
-**Test.** `a_flipped_bit_in_a_reopened_spill_stays_out_of_the_image_unless_its_whole_block_is_sent_again`, and `audit/core/standby_takes_a_flipped_bit_from_its_spill.py`, also with `restarted`.
+**Test.** `a_flipped_bit_in_a_reopened_spill_stays_out_of_the_image_unless_its_whole_block_is_sent_again`, and `damage/standby_takes_a_flipped_bit_from_its_spill.py`, also with `restarted`.
 
 **Cost.** A spill is read twice, and a write to part of a block reads that block before and after. Each checkpoint of a spill or an undo file takes one more sync. The file takes at most a 512th of the disk's size. None of this was timed.

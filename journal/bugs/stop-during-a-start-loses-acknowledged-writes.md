@@ -16,7 +16,7 @@ A stop first waits for the copies that are being opened. A host that reboots bef
 
 ## Test
 
-`lab/defects/audit/storage/stop_during_a_start_loses_acknowledged_writes.py`
+`lab/defects/durability/stop_during_a_start_loses_acknowledged_writes.py`
 
 ## Cost
 

@@ -6,7 +6,7 @@ The driver asks a controller before it saves the guest, and passed that failure 
 
 It now tells Nova that nothing has changed, so the server stays active.
 
-The test is the story `audit/openstack/suspension_without_a_controller_puts_a_sound_server_in_error.py`.
+The test is the story `openstack/suspension_without_a_controller_puts_a_sound_server_in_error.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A finished segment gets a durable empty record in a later block. That entry has 
 
 ## Test
 
-The two tests `a_damaged_sector_at_the_end_of_*` in `lab/simulation/tests/damaged_staging.rs`, and `lab/defects/suspicions/damaged_older_segment_loses_flushed_write.py`.
+The two tests `a_damaged_sector_at_the_end_of_*` in `lab/simulation/tests/damaged_staging.rs`, and `lab/defects/damage/damaged_older_segment_loses_flushed_write.py`.
 
 ## Cost
 

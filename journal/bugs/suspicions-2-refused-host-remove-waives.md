@@ -4,7 +4,7 @@ Date: 2027-01-05. Finding: suspicions 2. Status: fixed. Found by the review of 7
 
 ## How it showed
 
-After the refusal, a rolled-back owner served old data beside the true one (`lab/defects/suspicions/refused_host_remove_ends_waits.py`).
+After the refusal, a rolled-back owner served old data beside the true one (`lab/defects/hosts/refused_host_remove_ends_waits.py`).
 
 ## Cause
 

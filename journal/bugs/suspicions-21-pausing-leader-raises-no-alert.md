@@ -17,7 +17,7 @@ heard before it is called down. The count for an automatic failover still begins
 
 ## Test
 
-`a_leader_that_keeps_pausing_finds_a_silent_host_down_but_not_just_after_a_pause` in `crates/controller/src/fleet/mod.rs`, and `lab/defects/suspicions/stuttering_leader_raises_no_alert.py`.
+`a_leader_that_keeps_pausing_finds_a_silent_host_down_but_not_just_after_a_pause` in `crates/controller/src/fleet/mod.rs`, and `lab/defects/registry/stuttering_leader_raises_no_alert.py`.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Date: 2027-01-05. Finding: suspicions 3. Status: fixed. Found by the review of 7
 ## How it showed
 
 The registry and a former owner were rolled back while the true owner's `--data` was missing. The former owner served old data
-(`lab/defects/suspicions/host_with_missing_drive_vouches_for_old_owner.py`).
+(`lab/defects/drives/host_with_missing_drive_vouches_for_old_owner.py`).
 
 ## Cause
 

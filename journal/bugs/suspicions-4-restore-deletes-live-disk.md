@@ -4,7 +4,7 @@ Date: 2027-01-05. Finding: suspicions 4. Status: fixed. Found by the review of 7
 
 ## How it showed
 
-The backup was from the time of the creation, the first host was down, and the owner was waived. The disk vanished (`lab/defects/suspicions/restore_deletes_a_live_disk.py`).
+The backup was from the time of the creation, the first host was down, and the owner was waived. The disk vanished (`lab/defects/registry/restore_deletes_a_live_disk.py`).
 
 ## Cause
 

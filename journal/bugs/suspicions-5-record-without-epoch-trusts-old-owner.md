@@ -5,7 +5,7 @@ Date: 2027-01-05. Finding: suspicions 5. Status: fixed. Found by the review of 7
 ## How it showed
 
 The machine with the registry and the first owner came back from backups, cut off from the present owner. Both hosts acknowledged writes
-(`lab/defects/suspicions/record_without_epoch_trusts_old_owner.py`).
+(`lab/defects/ownership/record_without_epoch_trusts_old_owner.py`).
 
 ## Cause
 

@@ -16,7 +16,7 @@ A provisional record issues no number unless `--force` is given, and a merge of 
 
 ## Test
 
-`a_provisional_record_issues_no_number_without_force` in `ownership`, and `lab/defects/suspicions/attach_during_waiver_repeats_a_number.py`.
+`a_provisional_record_issues_no_number_without_force` in `ownership`, and `lab/defects/ownership/attach_during_waiver_repeats_a_number.py`.
 
 ## Cost
 

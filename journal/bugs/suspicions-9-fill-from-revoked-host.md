@@ -16,7 +16,7 @@ A `Connection` checks before each read and write whether its peer has been revok
 
 ## Test
 
-`nothing_more_is_read_from_a_revoked_peer_or_written_to_it_at_either_end` in `crates/transport/tests/transport.rs`, and `lab/defects/suspicions/template_is_read_from_revoked_host.py`.
+`nothing_more_is_read_from_a_revoked_peer_or_written_to_it_at_either_end` in `crates/transport/tests/transport.rs`, and `lab/defects/security/template_is_read_from_revoked_host.py`.
 
 ## Cost
 

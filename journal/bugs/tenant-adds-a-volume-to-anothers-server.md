@@ -6,4 +6,4 @@ Cinder takes any server's id in an attachment, and the driver made that the disk
 
 `connections.py` now asks Nova whether it lists the volume for that server, or is building that server for the same project. So an attachment costs a request to Nova's API, and fails while that is down.
 
-The test is the story `audit/openstack/tenant_adds_a_volume_to_anothers_server.py`.
+The test is the story `openstack/tenant_adds_a_volume_to_anothers_server.py`.

@@ -6,7 +6,7 @@ The driver took any call that named a second host for a live migration, and made
 
 `connections.py` now asks Nova before each attachment. A second host is accepted only while Nova has a task for the server.
 
-The test is the story `audit/openstack/tenants_connection_call_holds_up_a_drain.py`.
+The test is the story `openstack/tenants_connection_call_holds_up_a_drain.py`.
 
 ## Cost
 

@@ -8,6 +8,6 @@ Date: 2027-01-10. Status: fixed.
 
 **Fix.** The holes are allocated where blocks cannot be unshared. A copy that has got all it ever will says so in its report, and both commands then end. That covers file systems which really lack `fallocate`.
 
-**Test.** `volume/thick_disk_gets_no_blocks.py` with `btrfs` and with `ext2`.
+**Test.** `drives/thick_disk_gets_no_blocks.py` with `btrfs` and with `ext2`.
 
 **Cost.** None. On Btrfs the shared blocks stay shared, so their first overwrite still needs space.

@@ -15,7 +15,7 @@ Beside such a copy the owner has the flaw `Uncompared`, once that copy has been 
 | Call the owner's soundness unknown until the comparison ends | That can take hours, and would hold up patching and the removal of a standby after each crash. |
 | Compare the retired copy | It differs wherever the guest has written since. |
 
-**Test.** `mirror/uncompared_standby_expires.py`. It used to forge a checksum, which no crash or drive does, and now cuts the power. It also demands the alert.
+**Test.** `standbys/uncompared_standby_expires.py`. It used to forge a checksum, which no crash or drive does, and now cuts the power. It also demands the alert.
 
 **Cost.** After a crash, a change of drive or a restore, the owner and its standby read the unchecked blocks once more, in parts of 8 MiB. A restart meanwhile makes that the whole disk.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Until the cluster's version is 11, an inherited alert is not shown unless the leader raises it too. It is resolved in the history once it can be judged. So during an upgrade an election hides alerts for a while, as it did before.
 
-**Test.** The story `audit/fleet/upgrade_revives_alerts_that_ended_long_ago.py`.
+**Test.** The story `upgrades/upgrade_revives_alerts_that_ended_long_ago.py`.
 
 **Cost.** During an upgrade, an election hides alerts for a while.

@@ -8,6 +8,6 @@ Date: 2027-01-10. Status: fixed. Found by a test that failed once in CI.
 
 **Fix.** Such a block counts as left out, like any other that is being sent. The owner already waits until those are durable, and otherwise calls the comparison incomplete.
 
-**Test.** The story `mirror/verify_returns_before_its_mending.py`.
+**Test.** The story `damage/verify_returns_before_its_mending.py`.
 
 **Cost.** A verification that finds rot takes one checkpoint longer.

@@ -16,7 +16,7 @@ That host is only tried first.
 
 ## Test
 
-The story `audit/promises/vm_move_refuses_the_host_that_it_chose_itself.py`.
+The story `moves/vm_move_refuses_the_host_that_it_chose_itself.py`.
 
 ## Cost
 

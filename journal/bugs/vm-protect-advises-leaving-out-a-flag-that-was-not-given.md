@@ -16,7 +16,7 @@ The message names both reasons.
 
 ## Test
 
-`lab/defects/audit/core/vm_protect_advises_leaving_out_a_flag_that_was_not_given.py`
+`lab/defects/reports/vm_protect_advises_leaving_out_a_flag_that_was_not_given.py`
 
 ## Cost
 

@@ -6,7 +6,7 @@ Clearing the label was refused after the guest had been fenced, because only an 
 
 `revise_despite_move` now withdraws any move but a promotion, and starts an operator's again in the same update. That move gets a new id, so a command that waits for the old one fails. A detach no longer fails over its label.
 
-The test is the story `audit/platforms/volume_cannot_be_detached_during_a_move.py`.
+The test is the story `openstack/volume_cannot_be_detached_during_a_move.py`.
 
 ## Cost
 

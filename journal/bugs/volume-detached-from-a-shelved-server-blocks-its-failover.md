@@ -6,7 +6,7 @@ A volume kept its server's label after it was detached from a shelved server, be
 
 [The loop that compares both sides](../agreeing-with-cinder.md) clears a label that no attachment in Cinder bears out. An attach to a host whose agent is down is refused before the label is set, which `refused_attach_leaves_a_label_that_blocks_a_failover.py` shows.
 
-The test is the story `audit/openstack/volume_detached_from_a_shelved_server_blocks_its_failover.py`.
+The test is the story `openstack/volume_detached_from_a_shelved_server_blocks_its_failover.py`.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Date: 2027-01-10. Status: the product was right, and the story has been correcte
 
 ## How it showed
 
-`findings/slowness_has_no_cause.py guest move` failed in about one run of four. `top` showed 83 ms, and the guest had measured 9 to 30 ms. Strict mirroring was suspected of letting the guest go.
+`reports/slowness_has_no_cause.py guest move` failed in about one run of four. `top` showed 83 ms, and the guest had measured 9 to 30 ms. Strict mirroring was suspected of letting the guest go.
 
 ## The cause
 

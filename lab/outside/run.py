@@ -25,11 +25,11 @@ SCENARIOS = {'Short.test_a_guest': [195, 199], 'Short.test_a_nova': [206], 'Serv
 SAMPLE = '''Short Volumes.test_growth_copies_and_a_rebuild Volumes.test_a_type_sets_the_standby_and_the_limits Evacuations.test_after_a_failover Kills.test_the_sources_nova
 Arrivals.test_a_host_must_stay_on_while_a_server_is_on_its_way_to_it Draining.test_a_host_that_an_operator_has_disabled_is_left_alone Draining.test_one_rollout_reboots_every_host'''.split()
 # The promises that only the stories of their own defects test.
-STORIES = {'mirror/long_read_errors_cost_the_last_point.py restarted': 213, 'mirror/uncompared_standby_expires.py': 214,
-           'audit/core/relocation_fails_at_each_step.py dead': 216, 'audit/core/relocation_fails_at_each_step.py hang': 216,
-           'audit/exports/woken_guest_is_served_after_a_loss.py no-firmware': 218, 'audit/exports/woken_guest_is_served_after_a_loss.py migrates': 218,
-           'audit/recovery/forced_start_under_a_slow_clock.py alone': 221, 'audit/security/certificate_escapes_its_revocation.py skew': 222,
-           'audit/security/revoked_controller_rewrites_the_registry.py': 222, 'upgrades/running_old_cluster_is_locked_out.py 805ffc35 etcd': 224}
+STORIES = {'standbys/long_read_errors_cost_the_last_point.py restarted': 213, 'standbys/uncompared_standby_expires.py': 214,
+           'drives/relocation_fails_at_each_step.py dead': 216, 'drives/relocation_fails_at_each_step.py hang': 216,
+           'exports/woken_guest_is_served_after_a_loss.py no-firmware': 218, 'exports/woken_guest_is_served_after_a_loss.py migrates': 218,
+           'ownership/forced_start_under_a_slow_clock.py alone': 221, 'security/certificate_escapes_its_revocation.py skew': 222,
+           'security/revoked_controller_rewrites_the_registry.py': 222, 'upgrades/running_old_cluster_is_locked_out.py 805ffc35 etcd': 224}
 OVERTIME_SECONDS = 420  # For setting up, for the last round and for judging.
 
 

@@ -3,8 +3,7 @@ exits 0 with an image in which the rest is zeroes. A later `take` builds on that
 Right: the restore exits 1 and names the file, or its image equals the disk."""
 import sys
 
-sys.path.insert(0, 'lab/defects/audit/reports')
-from hosts_rig import *
+from rigs.hosts_rig import *
 
 
 def put(disk, host, data, at=0): link = connect(follow(disk, host)); link.pwrite(data, at); link.flush(); link.shutdown()

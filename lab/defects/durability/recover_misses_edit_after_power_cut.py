@@ -2,10 +2,9 @@
 `disk recover` exits 0 with that program's bytes, and dates them as the disk's. With `moved` the disk leaves by a move, not by an evacuation. With `control` the file system is unmounted
 in good order, and with `untouched` nothing writes to the file, so the recovery must succeed. Needs qemu-utils."""
 import os, sys
-sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-import in_place
-from drive import *
-from rig import *
+from rigs import in_place
+from rigs.drive import *
+from rigs.rig import *
 MIB = 1 << 20
 ash = Drive('ash', '512M', 'xfs'); start()
 path, data = f'{ash.dir}/db.raw', b'\x11' * (16 * MIB)

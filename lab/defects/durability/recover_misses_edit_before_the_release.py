@@ -2,10 +2,9 @@
 Another program then writes to the file, and the agent starts again. `disk recover` exits 0 with that program's bytes. With `kill` the agent is killed.
 With `control` it is stopped only once it has noted its retirement. Needs qemu-utils."""
 import os, sys
-sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-import in_place
-from drive import *
-from rig import *
+from rigs import in_place
+from rigs.drive import *
+from rigs.rig import *
 MIB = 1 << 20
 ash = Drive('ash', '512M', 'xfs'); start()
 path, data = f'{ash.dir}/db.raw', b'\x11' * (16 * MIB)

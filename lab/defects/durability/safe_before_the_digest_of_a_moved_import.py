@@ -1,7 +1,7 @@
 """An imported disk leaves its file by a plain move, on a host whose drive takes 200 ms for each request. The operator runs `host wait --safe`.
 The host is shut down in good order a moment after that command has ended. Nothing touches the file, so `disk recover` must work after the reboot."""
-from drive import *
-from rig import *
+from rigs.drive import *
+from rigs.rig import *
 MIB = 1 << 20
 ash = Drive('ash', '1G', 'xfs'); start()
 path, data = f'{ash.dir}/db.raw', b'\x11' * (128 * MIB)

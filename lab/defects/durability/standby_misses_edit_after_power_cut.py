@@ -3,10 +3,9 @@ its backlog, so the standby is shown as current without it. A promotion changes 
 With `killed` the agent is killed before the edit, so it has stored no time, and there is no power cut. With `busy` it is killed just after a guest's write, and the edit
 follows 5 s later, or `at-once`. Needs qemu-utils."""
 import os, sys
-sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-import in_place
-from drive import *
-from rig import *
+from rigs import in_place
+from rigs.drive import *
+from rigs.rig import *
 MIB = 1 << 20
 ash = Drive('ash', '512M', 'xfs'); start()
 path = f'{ash.dir}/db.raw'

@@ -2,8 +2,7 @@
 snapshot that was taken just before that write. The registry stores a host's positions only every two minutes, so no survivor knows of the
 write, and the disk serves its old data with no alert. With `control`, the controller keeps running, and remembers the position."""
 import os, sys
-sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from sites import *
+from rigs.sites import *
 ctl, ash = Machine('ctl', 'controller'), Machine('ash', 'agent')
 start_all(); create(ash); time.sleep(3)
 snapshot = ash.snapshot()

@@ -3,8 +3,7 @@ snapshot while birch is cut off from it. No other host remembers birch, so ash s
 With the argument `crowd`, 48 more hosts have joined after birch, and they are up all along. Each has seen birch in the cluster, but
 remembers only the last 32 hosts that have joined."""
 import os, sys
-sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from sites import *
+from rigs.sites import *
 ash, birch, rack = Machine('ash', 'controller agent'), Machine('birch', 'agent'), Machine('rack', '')
 rack.command = lambda n: [BIN, 'agent', '--name', f'h{n}', '--rack', 'r', '--data', f'{rack.dir}/{n}', '--listen', f'{rack.ip}:{7500 + n}', '--nbd', f'{rack.ip}:{7600 + n}']
 ash.start(); hosts_up(ash); create(ash); time.sleep(1); snapshot = ash.snapshot()

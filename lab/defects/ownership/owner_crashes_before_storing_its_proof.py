@@ -1,7 +1,7 @@
 """A move's destination crashes just after it has stored the epoch that it won, and before it has stored the registry's proof of that.
 The registry is restored from before the move, and every host returns. Nothing tells the new owner from a host that lies, so the disk
 waits for an operator, although every fault has ended. It needs a debug build, for the crash point."""
-from loopback import *
+from rigs.loopback import *
 begin('ash')
 ENV['TIDEWATER_CRASH_AT'] = 'owner-before-open'; start_agent('birch'); del ENV['TIDEWATER_CRASH_AT']; hosts_up('birch')
 tw('disk create db --size 16M --host ash'); assert writes(connect('ash', 'db'), OLD)

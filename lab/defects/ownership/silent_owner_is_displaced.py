@@ -2,8 +2,7 @@
 machine boots from the snapshot while birch is cut off, so ash serves again, and a guest on cedar flushes a write there. Ash's agent
 then dies, and birch returns and takes the disk. The guest is sent to birch's copy, which lacks its write, and is not disconnected."""
 import os, sys
-sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from sites import *
+from rigs.sites import *
 ash, birch, cedar = Machine('ash', 'controller agent'), Machine('birch', 'agent'), Machine('cedar', 'agent')
 ash.start(); hosts_up(ash); create(ash); time.sleep(1)
 ash.running['agent'].terminate(); ash.running['agent'].wait(); snapshot = ash.snapshot(); ash.start('agent')

@@ -2,7 +2,7 @@
 command never exits 0. The standby's agent is down during the roll call, so the restored registry shows the old guest as the writer,
 and that guest runs on. When the standby is promoted, it enforces the fence that everyone else has forgotten.
 With the argument `control`, there is no `disk attach --force`."""
-from loopback import *
+from rigs.loopback import *
 begin('ash', 'birch', 'cedar', 'dogwood')
 tw('disk create db --size 16M --host ash'); protect('db', 'cedar')
 attach('birch'); backup = back_up()

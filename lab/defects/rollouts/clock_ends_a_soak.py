@@ -1,11 +1,9 @@
 """The canary is to soak for ten minutes. The controller's clock jumps 20 minutes ahead, and the next host is patched at once (P10, P154).
 In the control the clock is left alone."""
 import glob
-import sys
 from pathlib import Path
 
-sys.path.insert(0, 'lab/defects/findings')
-from cluster import *
+from rigs.cluster import *
 
 for name in ('ash', 'birch', 'cedar'):
     agent(name, size='100M')

@@ -1,7 +1,7 @@
 """The only controller listens at the very address of its host's agent, and has `--advertise` with that host's name in DNS. The leader compares
 that name with the hosts' addresses as text, finds no host, and the rollout hands this one out.
 Right: the host waits, as it does when the controller advertises its address."""
-from machine_rig import *
+from rigs.machine_rig import *
 
 inside = machine()
 with open(f'{ROOT}/hosts', 'w') as file: file.write('127.0.0.1 localhost\n10.9.0.2 a.example.net\n')

@@ -8,8 +8,7 @@ With `alone`, there is one controller with a store of its own. Right: no host fa
 With `dead`, a patched host dies during the fault, and must be the only one to fail."""
 import sys
 
-sys.path.insert(0, 'lab/defects')
-from sites import *
+from rigs.sites import *
 
 seats = [Machine(name, 'controller') for name in ['one']] if 'alone' in sys.argv else [Machine(name, 'etcd controller') for name in ('one', 'two', 'three')]
 fleet = [Machine(name, 'agent') for name in ('ash', 'birch', 'cedar', 'elm')]; start_all()

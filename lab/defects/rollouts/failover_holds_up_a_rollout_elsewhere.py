@@ -2,10 +2,8 @@
 healthy ash now waits for that fenced guest, until an operator gives `host waive`.
 
 Right: ash is patched, since a fenced guest needs nothing. In the control the disk was never on ash."""
-import sys
 
-sys.path.insert(0, 'lab/defects/findings')
-from cluster import *
+from rigs.cluster import *
 
 agents = {name: agent(name, size='100M') for name in ('ash', 'birch', 'cedar', 'elm')}
 start()

@@ -1,10 +1,8 @@
 """The registry is backed up during a rollout, which then patches ash. The site goes down, the registry is restored, and a new rollout is started for
 birch, as the cancelled one advises. Only then does ash boot. It remembers a patch that the registry has forgotten.
 Right: the new rollout, of which nothing has been forgotten, goes on."""
-import sys
 
-sys.path.insert(0, 'lab/defects/audit/fleet')
-from fleet_rig import *
+from rigs.fleet_rig import *
 
 add_host('ash'); add_host('birch'); start_controller()
 first = tw('rollout start --no-reboot --all --max-out 1')['id']

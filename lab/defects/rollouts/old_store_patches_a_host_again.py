@@ -1,10 +1,8 @@
 """The store is copied while a rollout runs. A host is then patched, and the store is put back, as from a snapshot of its file system. The rollout
 has never stopped, so nothing shows that the store has gone back, and it hands that host out again.
 Right: the rollout ends. With `control`, the controller only restarts, and the rollout must go on."""
-import sys
 
-sys.path.insert(0, 'lab/defects/findings')
-from cluster import *
+from rigs.cluster import *
 
 
 def stop(): started[-1].kill(); started[-1].wait()

@@ -1,10 +1,8 @@
 """A patch kills its host some seconds after that host is `done`. The rollout hands out every other host, and exits 0.
 
 Right: a rollout halts when a host that it has patched goes down, and above all its canary. In the control the patch is sound."""
-import sys
 
-sys.path.insert(0, 'lab/defects/findings')
-from cluster import *
+from rigs.cluster import *
 
 agents = {name: agent(name, size='100M') for name in ('ash', 'birch', 'cedar', 'elm', 'fir')}
 start()

@@ -3,10 +3,8 @@ more on which the window opens. So hosts also go down in the following night. Th
 it is now shortly before midnight.
 Right: no host goes down, or the window is refused."""
 import datetime
-import sys
 
-sys.path.insert(0, 'lab/defects/audit/reports')
-from hosts_rig import *
+from rigs.hosts_rig import *
 
 now = datetime.datetime.now(datetime.UTC)
 minutes = (23 * 60 + 30 - now.hour * 60 - now.minute + 720) % 1440 - 720

@@ -1,7 +1,7 @@
 """The owner of a disk has died, and its asynchronous standby is on birch. Mallory, which has no part in the disk, says that the registry
 was rolled back, and that it holds a newer standby. Nothing can tell that from a standby which the registry has forgotten, because a
 replica has no proof. Once the owner's host is back with an empty drive, the command in the alert gives the disk to mallory."""
-from hostile import *
+from rigs.hostile import *
 
 start(names=['ash', 'birch'])
 tw('disk create db --size 64M --host ash'); tw('standby add db --to birch')

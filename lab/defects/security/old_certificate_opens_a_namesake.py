@@ -13,8 +13,8 @@
 import contextlib
 import glob
 
-import tlsrig
-from tlsrig import *
+from rigs import tlsrig
+from rigs.tlsrig import *
 
 
 def kept(tls, name): sp.run(['cp', '-a', tls, f'{ROOT}/{name}'], check=True); return f'{ROOT}/{name}'

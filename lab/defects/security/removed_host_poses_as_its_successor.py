@@ -9,7 +9,7 @@ In the others nothing may be revoked, because the old certificates are still in 
     copied      The new machine is given the old one's certificate.
 
 With `replaced`, the new machine takes the name without a removal."""
-from tlsrig import *
+from rigs.tlsrig import *
 
 
 def kept(tls, name): sp.run(['cp', '-a', tls, f'{ROOT}/{name}'], check=True); return f'{ROOT}/{name}'

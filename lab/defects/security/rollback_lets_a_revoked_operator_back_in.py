@@ -1,7 +1,7 @@
 """A stolen operator's certificate is revoked, and the controller's machine then comes back from a snapshot. The agents go on refusing the
 certificate, and `revocation_lost` fires. But the controllers' API accepts it until somebody has revoked it again, and the thief deletes a disk meanwhile."""
 import shutil
-from tlsrig import *
+from rigs.tlsrig import *
 
 def stop(): controllers['one']['p'].terminate(); controllers['one']['p'].wait()
 def is_accepted(): return api(stolen, 'GET', '/v1/disks/db')[0] == 200

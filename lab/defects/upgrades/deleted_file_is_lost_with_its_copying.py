@@ -3,9 +3,8 @@ deleting the file, and the disk is gone. With `crash` the agent is then killed t
 import os
 import sys
 
-sys.path[:0] = [os.path.join(os.path.dirname(os.path.abspath(__file__)), it) for it in ('..', '../findings')]
-import in_place
-from cluster import (
+from rigs import in_place
+from rigs.cluster import (
     IMPORTS,
     IS_CONTROL,
     MIB,

@@ -8,12 +8,16 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).parent.parent / "ownership"))
+from rigs import upgrades as common
 
-import common
-import loopback
-import rig
-from loopback import ROOT, agents, connect, reads, show, tw, until, verdict, writes
+# isort: split
+from rigs import loopback
+
+# isort: split
+from rigs import rig
+
+# isort: split
+from rigs.loopback import ROOT, agents, connect, reads, show, tw, until, verdict, writes
 
 CURRENT = rig.BIN
 loopback.BIN = rig.BIN = common.version_9_binary()

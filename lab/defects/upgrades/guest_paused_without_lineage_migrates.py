@@ -8,9 +8,8 @@ its script gets that far. It must not write. This needs the executable of `scrip
     after     it was attached before `upgrade finish`, and paused after it
 
 A guest of the previous release that nobody has fenced must be able to migrate."""
-from common import *
-sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), '..', 'exports'))
-from vguest import Guest, OK
+from rigs.upgrades import *
+from rigs.vguest import Guest, OK
 OLD, HOSTS = previous_binary(), ['ash', 'birch', 'cedar']
 controller(binary=OLD)
 for name in HOSTS: agent(name, '--reserve', '8M', binary=OLD)

@@ -1,18 +1,24 @@
 """A guest on NBD connects while the cluster has version 9, and so has no run. It is idle from before its agent's restart
 until after `upgrade finish`. This needs the executable of `scripts/build-previous`. Each case's function tells its story."""
 
-import sys
 from functools import partial
-from pathlib import Path
 
-sys.path.append(str(Path(__file__).parent.parent / "handovers"))
+from rigs import upgrades as common
 
-import common
-import hypervisors
-import loopback
-import rig
-from hypervisors import Hypervisor, expect_barred, expect_served, launch, play
-from loopback import tw, until, verdict
+# isort: split
+from rigs import hypervisors
+
+# isort: split
+from rigs import loopback
+
+# isort: split
+from rigs import rig
+
+# isort: split
+from rigs.hypervisors import Hypervisor, expect_barred, expect_served, launch, play
+
+# isort: split
+from rigs.loopback import tw, until, verdict
 
 
 def idle_guest(has_booted_late: bool) -> Hypervisor:

@@ -4,7 +4,7 @@ and lists no alert while one of a new kind fires. Right: both commands work. Wit
 import json
 import sys
 
-from common import (
+from rigs.upgrades import (
     BIN,
     agent,
     alerts,

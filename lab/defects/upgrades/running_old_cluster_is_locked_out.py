@@ -6,8 +6,8 @@ controller for half a minute."""
 import sys
 import time
 
-import old_cluster
-from old_cluster import Guest, connect, releases, rig, tw, uri
+from rigs import old_cluster
+from rigs.old_cluster import Guest, connect, releases, rig, tw, uri
 
 NEW, OLD, HAS_ETCD = rig.BIN, releases.binary_of(sys.argv[1]), "etcd" in sys.argv
 STORE, PORTS = ("etcd://127.0.0.1:2379", (7400, 7401)) if HAS_ETCD else (f"{rig.ROOT}/store", (7400,))

@@ -1,12 +1,13 @@
 """Every process runs the new executable, but `upgrade finish` has not been run. The story is then that of
-controller/in_sync_standby_is_replaced_after_owner_died.py: a standby's host is evacuated, the link to its replacement is a moment late, the guest
+durability/in_sync_standby_is_replaced_after_owner_died.py: a standby's host is evacuated, the link to its replacement is a moment late, the guest
 flushes a write, and the owner dies. The failover must succeed, with that write. With the argument `old-owner`, the owner still runs the previous
 release. With `control`, the upgrade is finished first."""
 import sys
 import time
 
 import nbd
-from common import (
+from rigs.relay import Relay
+from rigs.upgrades import (
     BIN,
     IP,
     agent,
@@ -24,7 +25,6 @@ from common import (
     until,
     verdict,
 )
-from relay import Relay
 
 OLD, HOSTS = previous_binary(), ['ash', 'birch', 'cedar']
 relay, reports = Relay(IP, 7502), Relay(IP, 7400)

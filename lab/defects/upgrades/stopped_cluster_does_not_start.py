@@ -8,8 +8,18 @@ import shutil
 import sys
 from pathlib import Path
 
-import old_cluster
-from old_cluster import CHANGED_AT, SITE, STANDBYS, Guest, connect, nbd, rig, tw, uri
+from rigs import old_cluster
+from rigs.old_cluster import (
+    CHANGED_AT,
+    SITE,
+    STANDBYS,
+    Guest,
+    connect,
+    nbd,
+    rig,
+    tw,
+    uri,
+)
 
 NEW, COMMIT, SOURCE, IS_LIVE = rig.BIN, sys.argv[1], sys.argv[2], "live" in sys.argv
 REGISTRY = "etcd" if SOURCE == "etcd" else "embedded"

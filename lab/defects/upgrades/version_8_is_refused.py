@@ -3,9 +3,9 @@ through an edited backup. A new controller and a new agent must each stop, say w
 import json
 from pathlib import Path
 
-import common
 import nbd
-from common import (
+from rigs import upgrades as common
+from rigs.upgrades import (
     BIN,
     ROOT,
     agent,

@@ -4,12 +4,9 @@ from common import *
 if not os.environ.get('DRIVE_INSIDE'):  # A second writer needs addresses that are not loopback's.
     SETUP = 'ip link set lo up && ip address add 10.9.0.1/32 dev lo && ip address add 10.9.0.2/32 dev lo && exec "$@"'
     os.execvpe('unshare', ['unshare', '-nm', '--propagation', 'private', 'sh', '-c', SETUP, '-', sys.executable, '-u', *sys.argv], dict(os.environ, DRIVE_INSIDE='1'))
-use('volume')
 # isort: split
-import drive
-import rig
-import units
-from rig import ROOT, agents, tw, uri
+from rigs import drive, rig, units
+from rigs.rig import ROOT, agents, tw, uri
 
 command = commander(rig.BIN, rig.ENV)
 rig.start(names=('ash', 'birch', 'elm'))

@@ -1,8 +1,7 @@
 """Each daemon's wall clock jumps by minutes or years, forwards and backwards, while VMs are moved, evacuated, promoted and made anew."""
 from common import *
-use('upgrades')
-import glob, rig
-from rig import BIN, ENV, IP, ROOT, agents, tw, uri
+import glob; from rigs import rig
+from rigs.rig import BIN, ENV, IP, ROOT, agents, tw, uri
 
 command, HOSTS, daemons = commander(BIN, ENV), ['ash', 'birch', 'cedar'], {}
 def set_clock(name, offset):

@@ -12,10 +12,7 @@ RECOVERY_SECONDS = 30
 draw, now, START = random.Random(SEED), time.monotonic, time.monotonic()
 tests, breaches = collections.Counter(), collections.defaultdict(list)
 
-def use(area):
-    "Makes the helpers of that folder of lab/defects importable."
-    defects = os.path.join(os.path.dirname(os.path.abspath(__file__)), '../../defects')
-    sys.path[1:1] = [os.path.normpath(f'{defects}/{area}'), os.path.normpath(defects)]
+sys.path.insert(1, os.path.join(os.path.dirname(os.path.abspath(__file__)), '../../defects'))
 
 def say(*words): print(f'{now() - START:6.1f}', *words, flush=True)
 

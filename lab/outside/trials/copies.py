@@ -1,9 +1,8 @@
 """The last good copy of a disk: owners die while their standbys are replaced or removed, commands lose their requests or their answers,
 and the registry goes back to the middle of a creation or an attachment."""
 from common import *
-use('promises')
-from hosts import ENV, BIN, ROOT, Host, background, clean, get, hosts_up, sh, shutil, start_all, tw
-from relay import Relay
+from rigs.hosts import ENV, BIN, ROOT, Host, background, clean, get, hosts_up, sh, shutil, start_all, tw
+from rigs.relay import Relay
 
 command = commander(BIN, ENV)
 ctl, agents = Host('ctl', 'controller', '64M'), {name: Host(name, size='320M') for name in ('ash', 'birch', 'cedar')}

@@ -9,10 +9,8 @@ import time
 
 import common
 from common import SECTORS, Failed, Guest, Nbd, draw, eventually, judge, now, say
-
-common.use('promises')
-import hosts
-from hosts import Host, background, get, hosts_up, show, tw
+from rigs import hosts
+from rigs.hosts import Host, background, get, hosts_up, show, tw
 
 MIB, OUT, DOWN, ROLLOUT_SECONDS = 1 << 20, ('draining', 'ready', 'down'), ('ready', 'down'), 150
 RACKS = {'ash': 'north', 'birch': 'north', 'cedar': 'south', 'fir': 'south', 'oak': 'west'}

@@ -1,7 +1,6 @@
 """Attached guests, on vhost-user-blk and on NBD, live through moves, crashes, power cuts, migrations, saves, second boots and fences."""
 from common import *
-use('exports'); use('promises')
-from hosts import ENV, BIN, Host, clean, hosts_up, signal, start_all, tw
+from rigs.hosts import ENV, BIN, Host, clean, hosts_up, signal, start_all, tw
 import vguest
 
 command = commander(BIN, ENV)

@@ -21,13 +21,11 @@ from common import (
     read_whole,
     say,
 )
-
-common.use('promises'); common.use('durability')
-import hosts
-from hosts import ROOT, Host, background, get, hosts_up, sh, show, tw
+from rigs import hosts
+from rigs.hosts import ROOT, Host, background, get, hosts_up, sh, show, tw
 
 os.environ['DRIVE_INSIDE'] = '1'
-import drive
+from rigs import drive
 
 MIB, OF_SLOWNESS = 1 << 20, {'drive_slow', 'path_slow', 'move_stuck', 'owner_unreachable', 'standby_error'}
 registry = [Host(f'seat{n}', 'etcd controller agent') for n in (1, 2, 3)]

@@ -1,8 +1,7 @@
 """An operator's other commands and the remaining alerts, under load: plans, pauses, limits, resumed moves, failovers whose controller pauses, and lost storage."""
 from common import *
-use('promises')
 import uuid
-from hosts import ENV, BIN, ROOT, Host, background, clean, get, hosts_up, http, sh, shutil, signal, start_all, tw
+from rigs.hosts import ENV, BIN, ROOT, Host, background, clean, get, hosts_up, http, sh, shutil, signal, start_all, tw
 
 command, MEGA = commander(BIN, ENV), 1_000_000
 ctl, agents = Host('ctl', 'controller', '64M'), {name: Host(name, size='320M', drives=int(name == 'cedar')) for name in ('ash', 'birch', 'cedar')}

@@ -1,9 +1,8 @@
 """A cluster under TLS, with a busy tenant whose disk moves and whose agents crash. Strangers, other tenants, every role and a host that has been
 taken over try what docs/security.md denies them. Each refusal has a control, in which the rightful party is let in."""
 from common import *
-use('security')
-import chain, hostile, peer, rig, shutil, ssl, tlsrig
-from tlsrig import BIN, CA, IP, ROOT, agents, api, issue, tw, up
+from rigs import chain, hostile, peer, rig; import shutil, ssl; from rigs import tlsrig
+from rigs.tlsrig import BIN, CA, IP, ROOT, agents, api, issue, tw, up
 
 command, HOSTS, IMPORTS = commander(BIN, rig.ENV), ['ash', 'birch', 'elm'], f'{ROOT}/imports'
 os.mkdir(IMPORTS); tlsrig.start('--allow-import', IMPORTS, names=HOSTS); tw('host cordon elm')

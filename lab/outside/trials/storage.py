@@ -1,9 +1,8 @@
 """Drives that fail a flush and drop their cache, blocks that are damaged under a busy guest, and chains of backups of which some fail."""
 from common import *
-use('volume')
-import drive, glob, rig, units
-from hidden_damage import damage_unnoticed
-from rig import ROOT, agents, tw, uri
+from rigs import drive; import glob; from rigs import rig, units
+from rigs.hidden_damage import damage_unnoticed
+from rigs.rig import ROOT, agents, tw, uri
 
 command = commander(rig.BIN, rig.ENV)
 rig.start(names=('ash', 'birch', 'elm')); tw('host cordon elm')

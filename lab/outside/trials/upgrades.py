@@ -1,8 +1,7 @@
 """The runbook's upgrade, under load and with crashes. It starts from TIDEWATER_PREVIOUS_BINARY, which scripts/build-previous makes."""
 from common import *
-use('upgrades')
-import releases, rig, shutil
-from rig import BIN, ENV, IP, ROOT, tw, uri
+from rigs import releases, rig; import shutil
+from rigs.rig import BIN, ENV, IP, ROOT, tw, uri
 
 command, OLD, HOSTS = commander(BIN, ENV), os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY']), ['ash', 'birch', 'cedar', 'elm']
 daemons, binaries, IMPORTS = {}, {}, f'{ROOT}/imports'

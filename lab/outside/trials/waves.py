@@ -18,10 +18,8 @@ from common import (
     read_whole,
     say,
 )
-
-common.use('promises')
-import hosts
-from hosts import BIN, background, hosts_up, sh, show, tw
+from rigs import hosts
+from rigs.hosts import BIN, background, hosts_up, sh, show, tw
 
 OLD, SOAK, MIB = os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY']), 12, 1 << 20
 sh('mount --make-rshared /')  # So that a power cut also unmounts its drive from the other hosts' namespaces.

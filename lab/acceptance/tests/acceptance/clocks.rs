@@ -219,7 +219,7 @@ fn lag_is_an_upper_bound_after_the_owners_machine_has_been_suspended() -> Result
     const SUSPENSION: Duration = Duration::from_secs(5);
     let directory = tempfile::tempdir()?;
     let [library, held_back] = ["suspend.so", "nanos"].map(|name| directory.path().join(name));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../defects/history/suspend.c");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../defects/reports/suspend.c");
     Command::new("cc")
         .args(["-shared", "-fPIC", source, "-ldl", "-o"])
         .arg(&library)

@@ -1,0 +1,1 @@
+"""What the stories share. ../README.md says which module to begin with."""

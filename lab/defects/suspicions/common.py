@@ -1,1 +1,0 @@
-../mirror/common.py

@@ -1,1 +1,0 @@
-../volume/drive.py

@@ -1,1 +1,0 @@
-../volume/faulty_drive.c

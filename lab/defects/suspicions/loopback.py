@@ -1,1 +1,0 @@
-../ownership/loopback.py

@@ -1,1 +1,0 @@
-../exports/vguest.py
