@@ -514,3 +514,54 @@ The trial `limping` ran beside it in two halves. It adds P157, P174 to P178, P18
 | P78: under the torture rig with the seed 26, two disks did not recover in 30 s. | Also at the peak. One's move said that the processor limited it, and it completed soon afterwards. |
 
 The torture rig's usual mix passed with the seed 31, as did `rollbacks` and `failovers`, and `caches` with an upgrade from 7fea7fea.
+
+## What became of that run's open questions
+
+Each story was played once more, unchanged, on 229de482. The first three had six cores to themselves, and the others ran at a load of 40 to 140.
+
+| report | result |
+| --- | --- |
+| P179, P183 | Held. A frozen standby's host stalled two guests for 0.72 s, and four other failures stalled none for over 0.02 s. |
+| P179, with a hung drive | Held, at 0.82 to 0.85 s. |
+| P187, P188 | Held. |
+| P87 | Held through all three relapses. |
+| P78, torture's seed 26 | Passed. A seed does not fix the timing, so this does not prove that the load was the cause. |
+| P208, with bad sectors under an image and its state | Not reproduced. A bad block under the state, the log or the checksums' log stopped no drive, on ext4 or XFS. One bad range that spans two files may have hit the file system's own blocks, but that is a guess. |
+
+So the promises about time hold on a machine with spare processors, and not at a load of ten times its cores.
+
+## The second reading of snapshots, soaks and the faster paths
+
+| what was found | how | what became of it |
+| --- | --- | --- |
+| A forced older image overwrote a standby that was silent or behind, and a flushed write was lost (P8). | reading, then a story | [fixed](bugs/older-image-in-a-quiet-epoch.md) |
+| A late helper could write a standby's new frames into its older segment, and lose flushed writes (P1). | reading | fixed before it was merged, with the mutant `late-helper` |
+| A standby that had lost its snapshots was not sent them again, and no alert fired (P271). | reading, then the trial | fixed before it was merged |
+| One rotten block under a snapshot kept a standby from being mended and promoted (P243). | the trial `snapshots` | the same |
+| Snapshots were sent outside `--limit` and `bytes_sent` (P22, P25). | reading, then the trial | the same |
+| An audit outlasted a restart of its replica. | reading | the same |
+| A standby could renew a snapshot between a repair's finding and its mending. | reading | the owner now offers none to a replica that differs |
+| The simulated drive's durable write synced its whole file, so a mutant survived. | `lab/mutants` | see below |
+
+Nothing was found in 21 reverts beside a fault, in about 14 partial restores of an owner's files, in the hold on an imported file, or in five upgrades from 7fea7fea with a rollout, moves and backups under way.
+Waves kept their soaks and halted for deaths and reboots that no leader had seen, before and after their soaks were rewritten.
+
+Three changed tests had become looser. The log's test of damage left out the stamps after its last record, and no test bounded a standby's return exactly. Both are mended. The dashboard's cap on alerts had lost its only test, and has a new one.
+
+Of the 36 mutants that were new or changed between 7fea7fea and 3b406592, 33 were caught at once. `written-behind-unsynced` was caught only once a simulated durable write covered just its own sectors, as a forced write on a real drive does.
+All 318 tests of the simulation pass on that stricter drive. `no-guest-fence` and `no-replica-note` apply, and were not run.
+
+## 3b406592, on 2027-01-10 at 12:10
+
+This run was made by a model that had not written the code, on debug builds at a load of 80 to 110 on 32 cores, with the seed 1 and the scale 1. It had both storms, `strict`, all nine drills, libvirt's migrations, and every trial but `limping`.
+Every cluster finished, and none was repeated. **No flushed write was lost, no read was wrong, and no disk had two writers.**
+That commit lacks the later changes to reports, to audits and comparisons, and to the saving of old blocks.
+
+- **Broken:** none.
+- **Not checked:** P90, P124, P126, P157, P174 to P180, P182 to P188, P190, P195 to P207, P213, P214, P216, P218, P220 to P222 and P224.
+- **Held,** with the number of tests: P1 (230571), P2 (126144), P3 (230098), P4 (73511), P5 (126211), P6 (126144), P7 (4), P8 (2), P9 (1), P10 (603), P11 (13833), P12 (52733), P13 (1680), P14 (14256), P15 (87), P16 (73422), P17 (73452), P18 (28), P19 (200), P20 (70), P21 (2), P22 (532), P23 (17), P24 (1), P25 (35), P26 (260628), P27 (259983), P28 (13), P29 (16), P30 (12), P31 (9), P32 (6), P33 (11017), P34 (3), P35 (2), P36 (655), P37 (126), P38 (9797), P39 (625), P40 (170), P41 (6), P42 (72), P43 (4), P44 (259982), P45 (27), P46 (7), P47 (7), P48 (9), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1995), P54 (28), P55 (2), P56 (186), P57 (3), P58 (69), P59 (14), P60 (4), P61 (856), P62 (256), P63 (46), P64 (37), P65 (18), P66 (3), P67 (10701), P68 (104), P69 (2), P70 (183), P71 (96), P72 (46), P73 (2), P74 (6), P75 (16), P76 (4), P77 (1), P78 (296), P79 (15), P80 (1), P81 (6), P82 (79), P83 (31443), P84 (628), P85 (515), P86 (1271), P87 (16), P88 (2), P89 (19), P91 (18), P92 (15), P93 (838), P94 (4), P95 (4), P96 (4), P97 (7), P98 (47), P99 (5), P100 (1), P101 (2), P102 (8), P103 (7), P104 (60), P105 (1), P106 (1), P107 (1), P108 (1), P109 (6), P110 (1), P111 (1), P112 (1), P113 (2), P114 (4), P115 (11), P116 (1), P117 (1), P118 (2), P119 (7), P120 (1), P121 (1), P122 (8), P123 (5), P125 (11), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (1748), P138 (5), P139 (3), P140 (1198), P141 (1), P142 (2), P143 (1), P144 (1), P145 (3), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (4), P153 (147), P154 (453), P155 (444), P156 (7), P158 (85), P159 (1), P160 (25), P161 (4), P162 (2), P163 (1), P164 (1), P165 (1), P166 (1), P167 (1), P168 (1), P169 (1302), P170 (2), P171 (1), P172 (3), P173 (1), P181 (1), P189 (16), P191 (3), P192 (1), P193 (2), P194 (2), P208 (8), P209 (1), P210 (3), P211 (2), P212 (1), P215 (4), P217 (3), P219 (1), P223 (41), P225 (1), P240 (9), P241 (2), P242 (16), P243 (5), P260 (36), P261 (27), P262 (7), P263 (2), P264 (8), P270 (396), P271 (38), P272 (7), P273 (4), P274 (6), P275 (20).
+
+Some of the unchecked ones held on earlier commits of that day. `openstack-sample` held P195 to P201 and P204 to P206 on 53423bf7. On 229de482, a lost reply under real libvirt held P220, and the stories above held P174, P178 to P180, P183, P187 and P188.
+
+A run of eleven clusters on 53423bf7 reported P208, because a failed flush had raised no alert. That was the trial's error: the kernel's log shows that XFS had shut itself down, and the replayer had mounted it again within 0.1 s.
+The trial now asks that log, and then checks the replay and the data instead.
