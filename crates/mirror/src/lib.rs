@@ -28,7 +28,6 @@ mod receiver;
 mod sender;
 
 pub use pacing::arrivals::Arrivals;
-pub use pacing::awake::are_guests_slowed;
 pub use pacing::bandwidth::SocketCounters;
 pub use pacing::blame::tightest_link;
 pub use pacing::cpu::CpuShare;

@@ -125,7 +125,7 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Lets the device submit its I/O and take what has finished, without blocking. A busy server calls
     /// this, so that neither has to wait for a turn of the runtime. Returns whether requests also wait for another
-    /// host or behind a copy, which makes it worth polling for longer.
+    /// host, which makes it worth polling for longer.
     fn poll_drive(&self) -> bool {
         false
     }

@@ -351,7 +351,7 @@ impl tidewater_vhost::Disk for Hypervisor {
     fn poll_drive(&self) -> bool {
         let has_line = tidewater_mirror::poll_lines();
         tidewater_volume::storage::poll_ring();
-        has_line || tidewater_mirror::are_guests_slowed()
+        has_line
     }
 
     fn guest_changed(&self, state: GuestState) {

@@ -1,9 +1,7 @@
-//! Keeps a stream's thread awake for a moment, while a guest waits for each of its round trips. It also tells the guests'
-//! own threads when streams make their requests take longer.
+//! Keeps a stream's thread awake for a moment, while a guest waits for each of its round trips.
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -12,31 +10,6 @@ use tidewater_device::Polling;
 /// A guest with one request at a time waits for three wake-ups of the stream's threads, and a thread's
 /// wait spans the other two. See `journal/early-writes.md`.
 const POLL_MAX: Duration = Duration::from_micros(400);
-
-static DRAGS: AtomicUsize = AtomicUsize::new(0);
-
-/// Whether this host has a fast copy, or a move that writes wait for. A guest's thread should then poll for longer. If it
-/// gave up, each request would take four wake-ups more, and be longer still (`journal/guests-beside-a-copy.md`).
-pub fn are_guests_slowed() -> bool {
-    DRAGS.load(Relaxed) > 0
-}
-
-/// Makes [`are_guests_slowed`] true until it is dropped.
-#[derive(Debug)]
-pub(crate) struct Drag(());
-
-impl Drag {
-    pub(crate) fn begin() -> Self {
-        DRAGS.fetch_add(1, Relaxed);
-        Self(())
-    }
-}
-
-impl Drop for Drag {
-    fn drop(&mut self) {
-        DRAGS.fetch_sub(1, Relaxed);
-    }
-}
 
 /// Decides for one end of a stream whether its thread polls or sleeps.
 #[derive(Debug)]

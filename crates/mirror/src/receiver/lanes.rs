@@ -15,7 +15,6 @@ use tidewater_volume::{CopyQueue, DriveQueue, LaneQueue, Volume};
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock, oneshot, watch};
 
-use crate::pacing::awake::Drag;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::lane::{LANES_MAX, LaneId, StreamId};
 use crate::protocol::message::Message;
@@ -177,7 +176,7 @@ impl IncomingLane {
     /// A failure does not end the stream here, because the sender may close a lane that is empty. The
     /// sender sees the connection close, and knows whether a frame was lost.
     pub async fn run(mut self, connection: impl AsyncRead + Unpin, is_tls: bool) -> io::Result<()> {
-        let (junction, _drag) = (&*self.junction, Drag::begin());
+        let junction = &*self.junction;
         let mut frames =
             FrameReader::new(connection, FRAME_BYTES_MAX).leaving_payloads_to_tls(is_tls);
         let receiving = async {

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::budget::SLEEP_MAX;
 use super::line::Terms;
 use super::{Queued, SILENCE_TIMEOUT, Stream, Way, respond};
-use crate::pacing::awake::{Awake, Drag};
+use crate::pacing::awake::Awake;
 use crate::protocol::compression::free_spare_encoders;
 use crate::sender::error::{CommandError, Error};
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
@@ -65,8 +65,6 @@ pub(super) struct ControlLoop<'a> {
     /// Whether guests have been told of the line, and whether one of their threads is driving it.
     offers_line: bool,
     is_attended: bool,
-    /// Present while the guest's writes wait for a move's destination.
-    drag: Option<Drag>,
     /// How many frames had been planned when this loop last sent any.
     own_frames: u64,
     /// The latest time for the next step.
@@ -110,7 +108,6 @@ impl<'a> ControlLoop<'a> {
             has_sent_cutover: false,
             offers_line: false,
             is_attended: false,
-            drag: None,
             own_frames: 0,
             due_at: Instant::now(),
         }
@@ -158,11 +155,7 @@ impl<'a> ControlLoop<'a> {
                     () = tokio::time::sleep_until(wake_at.into()) => {}
                 }
             };
-            let is_strict = mirror.volume.backpressure().is_awaiting()
-                && mirror.volume.backpressure().is_granted_to(mirror.peer);
-            self.drag = is_strict.then(|| self.drag.take().unwrap_or_else(Drag::begin));
-            let is_awaited =
-                is_strict || (!self.is_attended && mirror.volume.sync_acks().awaits(mirror.peer));
+            let is_awaited = !self.is_attended && mirror.volume.sync_acks().awaits(mirror.peer);
             awake.wait_for(is_awaited, event).await;
         }
     }

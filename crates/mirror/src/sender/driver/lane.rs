@@ -16,7 +16,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::budget::Fare;
-use crate::pacing::awake::Drag;
 use crate::protocol::message::Frame;
 use crate::protocol::wire::FrameWriter;
 use crate::sender::planner::Item;
@@ -62,7 +61,6 @@ impl OutgoingLane {
         is_tls: bool,
     ) -> io::Result<()> {
         self.started.send(()).ok();
-        let _drag = Drag::begin();
         let (mut reader, writer) = tokio::io::split(connection);
         let writer = FrameWriter::new(writer).leaving_payloads_to_tls(is_tls);
         tokio::select! {
