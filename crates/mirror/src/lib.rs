@@ -22,6 +22,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+mod lane_threads;
 mod pacing;
 mod protocol;
 mod receiver;

@@ -18,11 +18,12 @@ use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_version::Version;
 use tidewater_volume::{
-    Buffer, Checkpoint, CopyQueue, Inspection, Runs, StandbyGroup, Volume, crash, unblock,
+    Checkpoint, CopyQueue, Inspection, Runs, StandbyGroup, Volume, crash, unblock,
 };
 use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
 use tokio::sync::{Mutex, Notify, RwLock, mpsc, watch};
 
+use crate::lane_threads::free_spare_buffers;
 use crate::pacing::awake::Awake;
 use crate::pacing::cpu::CpuShare;
 use crate::pacing::drive_share::DriveShare;
@@ -107,7 +108,7 @@ struct SpareBuffers;
 
 impl Drop for SpareBuffers {
     fn drop(&mut self) {
-        Buffer::free_spare();
+        free_spare_buffers();
     }
 }
 
