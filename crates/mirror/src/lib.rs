@@ -22,7 +22,6 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
-mod lane_threads;
 mod pacing;
 mod protocol;
 mod receiver;

@@ -18,12 +18,11 @@ use futures_util::future::poll_immediate;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_version::Version;
 use tidewater_volume::{
-    Checkpoint, CopyQueue, Inspection, Runs, StandbyGroup, Volume, crash, unblock,
+    Buffer, Checkpoint, CopyQueue, Inspection, Runs, StandbyGroup, Volume, crash, unblock,
 };
 use tokio::io::{AsyncRead, AsyncWrite, WriteHalf};
 use tokio::sync::{Mutex, Notify, RwLock, mpsc, watch};
 
-use crate::lane_threads::free_spare_buffers;
 use crate::pacing::awake::Awake;
 use crate::pacing::cpu::CpuShare;
 use crate::pacing::drive_share::DriveShare;
@@ -108,7 +107,7 @@ struct SpareBuffers;
 
 impl Drop for SpareBuffers {
     fn drop(&mut self) {
-        free_spare_buffers();
+        Buffer::free_spare();
     }
 }
 

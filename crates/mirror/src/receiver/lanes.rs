@@ -15,7 +15,6 @@ use tidewater_volume::{CopyQueue, DriveQueue, LaneQueue, Volume};
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, OwnedRwLockReadGuard, RwLock, oneshot, watch};
 
-use crate::lane_threads::LaneThread;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::lane::{LANES_MAX, LaneId, StreamId};
 use crate::protocol::message::Message;
@@ -176,14 +175,7 @@ impl IncomingLane {
     ///
     /// A failure does not end the stream here, because the sender may close a lane that is empty. The
     /// sender sees the connection close, and knows whether a frame was lost.
-    pub async fn run(self, connection: impl AsyncRead + Unpin, is_tls: bool) -> io::Result<()> {
-        let thread = LaneThread::begin();
-        let result = self.receive(connection, is_tls).await;
-        thread.linger().await;
-        result
-    }
-
-    async fn receive(mut self, connection: impl AsyncRead + Unpin, is_tls: bool) -> io::Result<()> {
+    pub async fn run(mut self, connection: impl AsyncRead + Unpin, is_tls: bool) -> io::Result<()> {
         let junction = &*self.junction;
         let mut frames =
             FrameReader::new(connection, FRAME_BYTES_MAX).leaving_payloads_to_tls(is_tls);

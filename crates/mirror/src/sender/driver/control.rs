@@ -7,14 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use tidewater_volume::crash;
+use tidewater_volume::{Buffer, crash};
 use tidewater_waits::BottleneckKind;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::SLEEP_MAX;
 use super::line::Terms;
 use super::{Queued, SILENCE_TIMEOUT, Stream, Way, respond};
-use crate::lane_threads::free_spare_buffers;
 use crate::pacing::awake::Awake;
 use crate::protocol::compression::free_spare_encoders;
 use crate::sender::error::{CommandError, Error};
@@ -566,7 +565,7 @@ impl Drop for ControlLoop<'_> {
         let mirror = self.stream.mirror;
         mirror.volume.backpressure().set_limit(mirror.peer, None);
         self.note_view_failure(&mut self.stream.line.outbound());
-        free_spare_buffers();
+        Buffer::free_spare();
         free_spare_encoders();
         *mirror.idle_state.lock() = None;
         *mirror.commands.lock() = None;

@@ -16,7 +16,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::budget::Fare;
-use crate::lane_threads::LaneThread;
 use crate::protocol::message::Frame;
 use crate::protocol::wire::FrameWriter;
 use crate::sender::planner::Item;
@@ -61,13 +60,6 @@ impl OutgoingLane {
         connection: impl AsyncRead + AsyncWrite,
         is_tls: bool,
     ) -> io::Result<()> {
-        let thread = LaneThread::begin();
-        self.send(connection, is_tls).await?;
-        thread.linger().await;
-        Ok(())
-    }
-
-    async fn send(self, connection: impl AsyncRead + AsyncWrite, is_tls: bool) -> io::Result<()> {
         self.started.send(()).ok();
         let (mut reader, writer) = tokio::io::split(connection);
         let writer = FrameWriter::new(writer).leaving_payloads_to_tls(is_tls);
