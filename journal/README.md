@@ -39,6 +39,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [thin-disks](thin-disks.md) | why a thin disk's move was slow, and the log that replaces the map of holes |
 | [scattered-disks](scattered-disks.md) | a quadratic search, the order of scattered disks, and two rules that left the link a third empty |
 | [where-an-evacuation-goes](where-an-evacuation-goes.md) | the phases, the link's use and the threads' time of four evacuations, and what stands in the way |
+| [guests-beside-a-copy](guests-beside-a-copy.md) | traces of a commit beside a copy, of a write in a ready move and of a handoff, and two changes that gained nothing |
 | [new-blocks](new-blocks.md) | undoing the writes to new blocks after a failed flush |
 | [witness](witness.md) | telling a harmless change of a copy's files from a rollback |
 | [stopped-clusters](stopped-clusters.md) | protocol 12: old registries are taken over, imported files are copied before use, and old releases are stored samples |

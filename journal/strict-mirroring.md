@@ -31,6 +31,8 @@ A held move of a thin disk of 2 TiB, with both agents on one busy machine, and b
 | depth 32 | 5,447 | 2,932 |
 | depth 1, flushing | 1,395 | 298 |
 
+Most of that was [the source's first writes to its holes](guests-beside-a-copy.md#a-write-in-a-ready-move), and a guest of depth 1 keeps about a third of its rate.
+
 A guest that keeps sixteen writes of 1 MiB in flight under `--limit 5MB` was ready after 21 s, and now is not after 25 s.
 
 ## A wrong guess
