@@ -55,13 +55,3 @@ fn take_stall(name: &str) -> Option<Duration> {
     std::fs::remove_file(&path).ok()?;
     Some(Duration::from_millis(millis))
 }
-
-/// An experiment's setting, from the program's name.
-pub fn knob(name: char, default: u64) -> u64 {
-    static NAME: LazyLock<String> = LazyLock::new(|| {
-        let path = std::env::current_exe().unwrap();
-        path.file_name().unwrap().to_string_lossy().into_owned()
-    });
-    let found = NAME.split('-').find_map(|it| it.strip_prefix(name)?.parse().ok());
-    found.unwrap_or(default)
-}

@@ -80,7 +80,7 @@ async fn prove(copy: &LocalCopy, sums: &Arc<Checksums>) {
                 let turn = copy.drive.proving.lock().await;
                 let began = Instant::now();
                 let result = run(sums, Checksums::prove_some).await;
-                let _ = began;
+                sleep(PAUSE_MAX.min(REST_FACTOR * began.elapsed())).await;
                 drop(turn);
                 if let Err(error) = result {
                     tracing::warn!(%error, "cannot compute some checksums; will try again");

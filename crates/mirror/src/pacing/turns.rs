@@ -136,7 +136,7 @@ fn next_stage(stage: Stage, own: &Observation, ahead: &Ahead, elapsed: Duration)
         + ahead.bytes_to_compare as f64 / rate.max(ASSUMED_BYTES_PER_SECOND) as f64;
     let patience_seconds = (PATIENCE_SHARE * wait_seconds)
         .clamp(PATIENCE_MIN.as_secs_f64(), PATIENCE_MAX.as_secs_f64());
-    if wait_seconds <= tidewater_volume::crash::knob('t', LEAD_TIME.as_millis() as u64) as f64 / 1e3 || unused.as_secs_f64() >= patience_seconds {
+    if wait_seconds <= LEAD_TIME.as_secs_f64() || unused.as_secs_f64() >= patience_seconds {
         Stage::STARTED
     } else {
         Stage::Waiting { unused }

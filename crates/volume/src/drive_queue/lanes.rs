@@ -71,7 +71,7 @@ impl LaneQueue {
 
     /// Blocks until the drive has room for a frame of `bytes`, and then runs `transfer`.
     pub fn in_turn<T>(&self, bytes: u64, transfer: impl FnOnce() -> T) -> T {
-        let cost_bytes = bytes / (discount(self.access) * crate::crash::knob('d', LANE_DISCOUNT));
+        let cost_bytes = bytes / (discount(self.access) * LANE_DISCOUNT);
         let mut has_more_room = false;
         let mut frames = self.frames.lock();
         self.frame_ended.wait_while(&mut frames, |frames| {

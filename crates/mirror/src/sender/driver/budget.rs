@@ -213,7 +213,7 @@ impl<'a> Budget<'a> {
         let bytes_per_second = links().filter_map(PriorityTokenBucket::rate).min();
         let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
         let frame_bytes_max = match self.mirror.drive.queue.has_guests(now) {
-            true => tidewater_volume::crash::knob('f', FRAME_DATA_BYTES_MAX >> 10) << 10,
+            true => FRAME_DATA_BYTES_MAX,
             false => FRAME_DATA_BYTES_ALONE_MAX,
         };
         SendAllowance {

@@ -260,7 +260,6 @@ impl<'a> ControlLoop<'a> {
         if let Some(progressed_at) = outbound.last_progress_at_full_depth()
             && !self.leaves_room(outbound, now)
             && outbound.bytes_per_second() < PARALLEL_DRIVE_BYTES_PER_SECOND
- && crash::knob('c', 1) == 1
         {
             let is_source_slow = self.stream.reads.has_waiting()
                 || 2 * lanes.jobs.reading_count() > lanes.count().into();

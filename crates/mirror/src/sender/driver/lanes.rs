@@ -142,7 +142,7 @@ impl Lanes {
             && bytes_remaining() >= LARGE_COPY_BYTES
         {
             self.fast_at.set(now);
-            self.want(lanes_for(rate).max(tidewater_volume::crash::knob('l', 0) as u8).min(tidewater_volume::crash::knob('l', UNPROVEN_LANES_MAX.into()) as u8));
+            self.want(lanes_for(rate).min(UNPROVEN_LANES_MAX));
         }
     }
 
