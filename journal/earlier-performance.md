@@ -545,3 +545,117 @@ These runs were recorded at 9b0620ef.
 - After ten minutes' worth of scattered writes on 2 TiB, a killed agent served again in 0.47 s (0.54). The target is 1 s.
 
 [The journal](earlier-performance.md) has the measurements of earlier versions, including those at full size and on slower links.
+
+## Up to 229de482
+
+This was the page on performance until [scattered-disks](scattered-disks.md) and [write-behind](write-behind.md).
+
+The figure that matters is an evacuation's time over its *wire limit*, which is the time to send the data once at the link's full speed. Unless a section says otherwise,
+links carry 25 Gb/s, every connection uses TLS, guests use vhost-user-blk, and each host has its own drive in memory. Every byte that was moved was checked, and none was wrong.
+Cells read "median (worst)" of three runs, and a figure that misses its target is in bold.
+
+Each figure names its commit. **Those of d232ac75 are from before blocks had [checksums](../docs/protection.md#checksums) and the log had [receipts](../docs/design-storage.md#the-log), and are probably too good for this version.** 805ffc35 is an earlier release.
+The journal has every run [of bbaefb34](costs-of-the-bug-round.md#the-second-series) and [of d232ac75](final-timings.md). The former waited until each imported disk had its checksums, which the commands below do not do by themselves.
+
+All hosts ran on one virtual machine of 32 cores of an AMD EPYC. **The processor matters**, because a drive in memory is itself made of processor time:
+a busy guest and a copy at 25 Gb/s together saturate it. No real drive or network card has been measured.
+
+[Scale](../docs/scale.md#patching-a-fleet) has the figures for rollouts. The commands need root and an idle machine. [lab/README.md](../lab/README.md#the-benchmarks) explains them and their workloads.
+
+    cargo build --release -p tidewater -p tidewater-bench
+    PATH=$PWD/target/release:$PATH
+
+### Evacuating a host
+
+    tidewater-bench evacuate lab/workloads/life-{idle,commits,host}.json --scale 0.25 --tls --guests vhost --lane-workers --guest-cores 4 --only tidewater,gentle
+    tidewater-bench evacuate lab/workloads/life-thin.json host:5 host:6 --tls --guests vhost --lane-workers --guest-cores 4 --only tidewater
+
+These are every run of 628be9e5, beside one of 7fea7fea and one of QEMU's mirror, which had no TLS. To shorten the setup, both builds computed their imports' checksums without resting.
+The drives in memory now have a worker for each lane, so [earlier figures](costs-of-the-bug-round.md#the-second-series) do not compare.
+
+| workload | its disks and guests | target | time over the wire limit | 7fea7fea | QEMU |
+| --- | --- | --- | --- | --- | --- |
+| `life-idle` | one disk of 8 GiB, no guest | 1.05 | **1.09, 1.10** | | |
+| `life-commits` | the same, with a guest that flushes every write | 1.1 | 1.10, **1.11** | 1.42 | |
+| `life-host` | twelve busy ones of 512 MiB | 1.15 | **1.32, 1.32** | 1.33 | 2.56 |
+| `life-thin` | fourteen of up to 1.25 TiB, with little data | 1.1 | **1.42, 1.49, 1.53** | 4.25 | |
+| `host:5` | a generated host that nothing was tuned on | 1.1 | **2.95** | | |
+| `host:6` | another | 1.1 | **2.00** | | |
+
+The wire limit assumes that 99% of the link carries data. With packets of 1,500 bytes only 96% does. [Disks of small extents](thin-disks.md#what-remains) do not fill the link.
+
+#### Guests during a move
+
+**A guest that waits for each request loses over half of its rate.** These are the worst guest's shares in its worst 2 s, each from the worst of those runs.
+
+| workload | target | share | 7fea7fea | longest stall, ms | the same before the move | longest handoff, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `life-commits` | 0.8 | **0.43** | 0.29 | 19 | 11 | **9** |
+| `life-host` | 0.95 | **0.86** | 0.91 | **26** | 6 | **17** |
+| `life-thin` | 0.95 | 0.96 | 0.99 | **84** | 53 | **77** |
+| `host:5` | 0.95 | 0.97 | | **55** | 44 | **15** |
+| `host:6` | 0.95 | **0.91** | | **152** | 145 | **15** |
+
+The target for a stall is 25 ms, and for a handoff 5 ms. A paced guest's own gaps count as stalls. Under 7fea7fea, the longest handoff of `life-thin` took 14 ms.
+While a held move is `ready`, [writes are much slower](strict-mirroring.md#the-cost).
+
+#### When a machine fails
+
+In `tidewater-bench faults`, a destination, a standby's host, the leading controller or etcd's leader dies, freezes or slows tenfold during an evacuation of a minute, at 100 Mb/s and without TLS.
+In three runs of 8d93bc86 on a disturbed machine, no guest whose disk was elsewhere stalled for more than 0.96 s, and the evacuation took at most 1.09 times as long. One run of 14f354d1 gave 1.74 s and 2.3 times.
+A handoff that is under way when etcd's leader fails waits 1 to 2 s for the election.
+
+### Returns and handoffs to standbys
+
+    tidewater-bench --tls --guests vhost return lab/workloads/return-dense.json --scale 0.25
+    tidewater-bench --tls --guests vhost return lab/workloads/return-protected.json --leaving --scale 0.2    # and --prepared
+
+These [runs](audits.md#the-figures) have the audits and records of 35e3b7a6, with 4 to 6 GiB and guests that keep writing. Before a return, 2% of the data has changed. A *plain read* of all the data takes about 0.6 of the wire limit.
+
+| what | runs | over the wire limit | over a plain read | target | before audits, over the wire limit |
+| --- | --- | --- | --- | --- | --- |
+| a return of full disks | 3 | 0.97 (1.00) | **1.45** (1.73) | 1.15 of the read | 4.9 |
+| the same, to three drives | 1 | **0.48** | 1.50 | 0.4 | |
+| a return of disks with scattered data | 1 | 3.0 | **5.0** | 1.15 of the read | |
+| a return without a record | 2 | 4.5 (5.0) | **7.7** (8.1) | 1.15 of the read | 4.9 |
+| a protected host, until its last handoff | 2 | **0.39** (0.41) | 0.67 (0.75) | 0.2 | 2.5 |
+| the same, after a preparation | 1 | **0.13** | | 0.05 | |
+
+With a record, the owners read 2% of the data and send 4% to 7%. A protected host reads 0.6%. Each order also costs a few tenths of a second, which counts for much at this size.
+The row without a record had a change that has not been merged. Without that, expect the figure beside it.
+
+### Serving guests
+
+    tidewater-bench serving --tls --guests vhost --size-gib 1 --seconds 2    # add --flush-us 1000 for slow flushes
+
+A *commit* is a write of 4 KiB and a flush. These runs of 628be9e5 alternated with runs of 7fea7fea, and QEMU has no replica in any of them. [The journal](one-flush.md#the-figures) has the rates.
+
+| what | as a share of | target | measured | 7fea7fea |
+| --- | --- | --- | --- | --- |
+| commits with no replica, if a flush takes 1 ms | QEMU | 1 | **0.84** (0.82) | 0.74 |
+| the same, with an async standby | QEMU | 0.9 | **0.86** (0.84) | 0.28 |
+| the same, with a sync standby | QEMU | 0.8 | **0.68** (0.65) | 0.24 |
+| commits with no replica, on a fast drive | QEMU | 1.4 | **0.98** (0.85) | 0.95 |
+| the same, with an async standby | QEMU | 1.3 | **0.91** (0.81) | 0.51 |
+| the same, with a sync standby | QEMU | 0.7 | **0.42** (0.41) | 0.43 |
+| commits into the holes of 2 TiB | those into written blocks | 0.8 | **0.66** (0.66) | 0.20 |
+| commits during a first pass | their rate alone | 0.8 | **0.59** (0.53) | 0.39 |
+| writes at depth 32, with no replica | 7fea7fea | 1.7 | **1.23** (1.13) | 1 |
+| the same, with an async standby | 7fea7fea | 1.7 | **1.46** (1.41) | 1 |
+| the same, with a sync standby | 7fea7fea | 1.7 | **1.03** (0.97) | 1 |
+| 1 MiB writes, with a sync standby | a link of 25 Gb/s | 0.7 | **0.35** (0.35) | 0.37 |
+
+A commit takes 1.01 flushes of the owner's drive, 1.03 during a first pass, and 1.05 into holes. With slow flushes it took 1.04 to **1.08** in these short runs, which include the log's start. The target is 1.05, and 7fea7fea took up to 3.8.
+
+### Not measured on this version
+
+[The journal](earlier-performance.md#up-to-ccfa821a) has earlier versions' figures for these, with their commands:
+
+- evacuations at full size, with three drives, with realistic images, or after a preparation;
+- evacuations of `life-sequential`, `life-random` and `life-readers`, at 100 Gb/s, or with slow flushes. [Runs shortly before this version](thin-disks.md#measurements) missed most of their targets;
+- the pauses of many handoffs, and of disks with backups;
+- PostgreSQL, which kept 0.45 to 0.67 of its transactions during a move or with a sync standby at d232ac75, and guests with several queues;
+- guests on NBD, and guests whose disks have already left;
+- a standby's lag, which was under 1 s, except that it reached **6.4 s** while a reader held a point under 75,000 random writes a second;
+- an agent's memory with 20 busy disks, and the time that it needs to restart;
+- a move of 40 GiB, with its [plot](../docs/long-move.svg) and its [samples](../docs/long-move.txt).

@@ -6,7 +6,11 @@ Unless a figure says otherwise, it is from twelve cores of a busy machine, where
 
 ## A guest that commits
 
-`life-commits` keeps 0.39 to 0.50 of its rate at 25 Gb/s, 0.54 to 0.78 at 18 Gb/s, and 0.83 at 10 Gb/s. [The length of the copy's queue](scattered-disks.md) hardly matters.
+On the quiet machine `life-commits` keeps 0.39 to 0.44 of its rate at 25 Gb/s, and 0.49 at 10 Gb/s. [The length of the copy's queue](scattered-disks.md) hardly matters.
+PostgreSQL with one client keeps 0.43, 0.47 and 0.48 at 25, 10 and 5 Gb/s, and with eight 0.62, 0.56 and 0.64. Its moves last a second or two, and each is aborted once it is ready.
+
+**So the loss hardly follows the copy's rate,** which contradicts what [rests](rests.md) concluded. Something costs the same during any move. An async standby leaves such a guest over 0.9, so it is not the log.
+On the busy machine the same guest kept 0.83 at 10 Gb/s.
 
 In a trace at 25 Gb/s, three commits took 340 to 870 µs. The log's write and its flush took 100 to 310 µs of that. The rest was the guest's thread and the agent's, which were woken five times for each commit, at 20 to 80 µs a time.
 So the agent's thread had stopped polling. It does that once its waits exceed 150 µs, or once a lane has taken its processor.
@@ -18,7 +22,7 @@ We let it poll for up to 600 µs while its host has lanes ("Try keeping a guest'
 | with longer polling | 0.95, 0.39, 0.79, 0.70, 0.56, 0.80, 0.52, 0.67 |
 | without | 0.71, over 0.95, 0.63, 0.54, 0.75, 0.56, 0.78, 0.65 |
 
-No gain shows, and it costs a processor, so it was taken back. A machine with idle cores may judge it otherwise.
+No gain shows, and it costs a processor, so it was taken back. But it was never timed on the quiet machine, where the fixed cost appears, and it remains the first suspect. The second is that a move applies and sends each write at once, where a standby gathers them.
 
 ## A write in a ready move
 

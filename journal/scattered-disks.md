@@ -45,3 +45,10 @@ The limit stays for slow turns, because the drive with slow flushes serves one r
 The earlier entry blamed the file system's rate for small extents. That is 20,000 a second, and we were getting 3,500. Its own fix, to allocate the extents of all announced frames together, had made the search quadratic.
 
 Precedence was built on the belief that a full window means a full drive. On a drive that works on many requests at once, it mostly means one busy file.
+
+## The cost
+
+Two moves now write to a destination at once, and its own guests feel that. The worst of them in `life-host` kept 0.87 of its rate in its worst 2 s, and 0.65 in a disturbed run, where it had kept 1.0.
+The table above points to precedence, and not to the deeper queue. A destination that asked for one stream while its guests wait could have both gains. That has not been tried.
+
+[The final runs](where-an-evacuation-goes.md#after) have the rest.

@@ -52,7 +52,7 @@ The thin disks' destination now syncs about 1,200 times. `lab/simulation/tests/t
 | Eight frames | 1.37 | 1.32 | No clear gain for the guests' loss. |
 | Copy without waiting for staged writes | 1.43 | 1.27 | It helps only `life-random`, to 1.74. |
 
-[The final runs](../docs/performance.md#evacuating-a-host) were worse for two more generated hosts, at 2.95 and 2.00. On the same rig, `life-host` was no faster than under 7fea7fea.
+[The final runs](earlier-performance.md#up-to-229de482) were worse for two more generated hosts, at 2.95 and 2.00. On the same rig, `life-host` was no faster than under 7fea7fea.
 
 ## What remains
 

@@ -35,3 +35,38 @@ The rows about lanes are mean numbers of threads. The other lanes had no work.
 - **`host:5` had a tail.** Its last disk had the most pieces, and the destination was busy searching for data.
 - **Then no host had a tail, but their links were a third empty.** In `life-thin` more sending lanes waited for their turn on the drive than did anything else, while later moves were kept off it.
 - **`life-random` slows as its pass advances,** because ever more of its 73,000 writes a second land behind the pass. The source's tracker computed for 80% of the time.
+
+## After
+
+These are of d29cdfbe, on a quiet machine of the same kind.
+
+| | `host:5` | `host:6` | `life-thin` | `life-host` | `life-random` |
+| --- | --- | --- | --- | --- | --- |
+| seconds | 3.64 | 3.69 | 4.22 | 2.58 | 4.38 |
+| over the wire limit; the exact limit | 1.31; 1.24 | 1.33; 1.27 | 1.39; 1.28 | 1.24; 1.20 | 1.58; 1.52 |
+| half, 90% and all had their turn, s | 0.14, 3.07, 3.07 | 0.49, 2.51, 2.90 | 2.99, 3.75, 3.87 | 0.90, 1.94, 2.12 | 0.02 |
+| had caught up | 2.63, 3.59, 3.59 | 1.11, 3.06, 3.65 | 3.34, 4.10, 4.17 | 1.33, 2.36, 2.51 | 4.13 |
+| were handed over | 2.67, 3.61, 3.61 | 1.15, 3.09, 3.66 | 3.38, 4.14, 4.19 | 1.40, 2.41, 2.54 | 4.35 |
+| the link's use in each quarter, % | 62, 94, 86, 83 | 70, 90, 93, 67 | 59, 75, 95, 89 | 83, 95, 93, 81 | 86, 85, 71, 44 |
+| sending lanes: computing, without a core | 3.1, 1.5 | 3.1, 1.2 | 2.9, 1.2 | 3.8, 1.2 | 2.2, 0.5 |
+| waiting for the drive, their turn, the link | 2.3, 1.7, 2.0 | 1.1, 0.9, 2.2 | 2.3, 1.5, 1.9 | 1.7, 2.1, 2.0 | 0.7, 0.4, 1.7 |
+| receiving lanes: computing, without a core | 3.2, 1.7 | 3.0, 1.5 | 2.9, 1.4 | 3.4, 1.2 | 2.3, 0.8 |
+| waiting for the drive, another thread | 2.9, 1.6 | 4.4, 1.2 | 1.3, 1.0 | 3.6, 0.7 | 1.5, 0.3 |
+| handoffs: median, longest, ms | 9, 12 | 11, 14 | 10, 24 | 16, 25 | 11 |
+
+The machine's host withheld 3.9 s of processor time from that run of `life-host`. In all five, the last disks were last because their turn came last.
+
+Three hosts that nothing had been tried on alternated with 229de482, once each. `host:11` went from 2.05 to 1.31, `host:12` from 1.60 to 1.18, and `host:13` from 1.74 to 1.28.
+
+## What stands in the way
+
+- **An order costs 0.12 s,** for its commit, its connections and its last handoff. One idle disk takes 1.04 times the exact limit for that reason alone, and it would not show at a real size.
+- **Guests that fill holes slow their own disks' copies.** In the first third of `life-thin` the link is 57% full, with one or two such disks under way, at 590 and 990 MB/s. Each allocation on ext4 waits for the file's reads, and makes the next ones wait.
+  No third move is admitted, because the planner judges a rate only after 1.5 s. Counting a guest's new pieces as scatter would admit one at once. That has not been tried.
+- **One file takes about 20,000 pieces a second.** A host with little but one scattered disk cannot fill its link.
+- **`life-random` still falls to half of the link** once most of its writes are mirrored. The source's tracker computes for 77% of the time, and its guest's thread for 93%. A tenth of its data is sent twice.
+- **A lane waits for a core a third of the time that it is ready to run,** although 32 are mostly idle. A GiB costs 2.2 CPU seconds for an idle disk, and about 3.8 on these hosts.
+- **At 100 Gb/s the rig is the limit.** One drive took 2.16 s, which is 3.0 times the exact limit, and a plain TCP copy without TLS took 2.30 s. Three drives took 2.30 s, or 2.3 times that limit, against 1.86 s for the plain copy.
+  With three, 14 lanes computed and 12 more waited for a core.
+- **The drive with flushes of 1 ms serves one request at a time,** and carries 28% of the link even for one idle, full disk. `life-thin` at half its size took 7.1 times the exact limit there, which is 1.9 times as long for each byte.
+  Its worst guest kept 0.11 of its rate and stalled for 0.58 s, and a handoff took 245 ms. That was before the last two changes, and nothing was done about it.
