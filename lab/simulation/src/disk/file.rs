@@ -32,7 +32,7 @@ impl Handle {
         Ok(self.with(work))
     }
 
-    fn sync_by(&self, sync: fn(&mut Inode)) -> io::Result<()> {
+    fn sync_by(&self, sync: impl FnOnce(&mut Inode)) -> io::Result<()> {
         let result = self.disk.sync_by(|| self.with(sync));
         trace!("  {self}: sync: {result:?}");
         if result.is_err() && !self.disk.is_down() {
@@ -142,7 +142,8 @@ impl File for Handle {
                     self.disk.0.lock().held_writes -= usize::from(is_held);
                     written?;
                     if durably {
-                        self.sync()?;
+                        let length = parts.iter().map(|part| part.len() as u64).sum::<u64>();
+                        self.sync_by(|inode| inode.sync_bytes(offset..offset + length))?;
                     }
                 }
                 Operation::Sync => self.sync()?,

@@ -268,6 +268,26 @@ impl Inode {
             .for_each(|change| self.durable.apply(&change));
     }
 
+    /// Makes only the length and the sectors of `bytes` durable, as a write that the drive is told to force through does.
+    pub(super) fn sync_bytes(&mut self, bytes: Range<u64>) {
+        let sectors = bytes.start / SECTOR_BYTES..bytes.end.div_ceil(SECTOR_BYTES);
+        // A later cut must not overtake the writes that it undoes.
+        let mut length = self.durable.length;
+        let is_cut = |change: &Change| match *change {
+            Change::Length(new) => new < std::mem::replace(&mut length, new),
+            _ => false,
+        };
+        if self.unsynced.iter().any(is_cut) {
+            return self.sync_data();
+        }
+        let is_forced = |change: &mut Change| match change {
+            Change::Sector(number, _) => sectors.contains(number),
+            Change::Length(_) => true,
+            Change::SyncCounter(_) => false,
+        };
+        (self.unsynced.extract_if(.., is_forced)).for_each(|change| self.durable.apply(&change));
+    }
+
     pub(super) fn sync(&mut self) {
         self.unsynced
             .drain(..)
