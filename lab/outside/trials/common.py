@@ -98,7 +98,7 @@ class Vhost:
     "It is a process of its own. Like QEMU, it reconnects when the agent has gone away."
     is_abandoned = False
     def __init__(self, path):
-        import vguest
+        from rigs import vguest
         self.machine, self.kinds = vguest.Guest(), dict(read=vguest.READ, write=vguest.WRITE, flush=vguest.FLUSH)
         _, _, used, tables = self.machine.layout(0)
         self.own = slice(used + 4 + 8 * self.machine.size, tables)  # The guest's own memory begins right behind its used ring.

@@ -1,7 +1,7 @@
 """Attached guests, on vhost-user-blk and on NBD, live through moves, crashes, power cuts, migrations, saves, second boots and fences."""
 from common import *
 from rigs.hosts import ENV, BIN, Host, clean, hosts_up, signal, start_all, tw
-import vguest
+from rigs import vguest
 
 command = commander(BIN, ENV)
 ctl, agents = Host('ctl', 'controller', '64M'), {name: Host(name, size='320M') for name in ('ash', 'birch', 'cedar')}
