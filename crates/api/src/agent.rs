@@ -338,7 +338,7 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub deletions: Vec<Deletion>,
     /// The last figures of the latest moves that have taken a disk from this host, for a registry that has gone back to
-    /// before it stored them. A report that leaves out unchanged copies has none.
+    /// before it stored them. A report that leaves out unchanged copies has only the new ones.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub handoffs: Vec<(MoveId, MoveStats)>,
     /// The results of finished [`HostTask`]s, by id. Each is repeated for as long as the orders

@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{CopyId, Sequence};
+use tidewater_ownership::{CopyId, MoveId, Sequence};
 use tidewater_version::Version;
 
 use crate::agent::{CopyReport, CopyState, Phase, Report, StandbyReport};
@@ -86,6 +86,8 @@ pub struct Abridger {
     copies: Option<HashMap<CopyId, CopyReport>>,
     /// The last report, without its copies and all that a pulse has.
     rest: Option<Report>,
+    /// The newest handoff in the last report.
+    newest_handoff: Option<MoveId>,
     /// The last receipt's `wants_fewer_reports`.
     pub is_fleet_large: bool,
 }
@@ -98,12 +100,21 @@ impl Abridger {
 
     /// Returns the least that tells the leader all of a full `report`.
     pub fn heartbeat(&mut self, mut report: Report) -> Heartbeat {
+        // The leader waits only a minute for a handoff's pause, and a large fleet's full reports are rarer than that.
+        let newest = report.handoffs.first().map(|(id, _)| *id);
+        let told = std::mem::replace(&mut self.newest_handoff, newest);
+        let untold = (report.handoffs.iter()).take_while(|(id, _)| Some(*id) != told);
+        let untold = Vec::from_iter(untold.copied());
         self.abridge(&mut report);
+        if report.changed_since.is_some() {
+            report.handoffs = untold;
+        }
         // The leader acts on each report that has any of these, and not only when they change.
         let is_calm = report.changed_since.is_some()
             && takes_figures(&report)
             && report.copies.is_empty()
             && report.moves.is_empty()
+            && report.handoffs.is_empty()
             && report.host_tasks.is_empty()
             && report.differing.is_empty()
             && report.lost_revocation.is_none();
@@ -261,5 +272,25 @@ mod tests {
     fn abridged_reports_lose_nothing_and_have_figures_only_for_a_leader_that_reads_them() {
         assert!(follow(Version::FIGURES) > 1000);
         assert_eq!(follow(Version::FIRST), 0);
+    }
+
+    #[test]
+    fn each_handoff_is_told_in_the_next_heartbeat_and_then_left_out() {
+        let mut abridger = Abridger::default();
+        let mut told = |number, handoffs: &[u64]| {
+            let handoffs = handoffs.iter().map(|id| (MoveId(*id), Default::default()));
+            let full = Report {
+                handoffs: handoffs.collect(),
+                ..report(number, Version::FIGURES)
+            };
+            match abridger.heartbeat(full) {
+                Heartbeat::Report(it) => Some(Vec::from_iter(it.handoffs.iter().map(|it| it.0.0))),
+                Heartbeat::Pulse(_) => None,
+            }
+        };
+        assert_eq!(told(1, &[1]), Some(vec![1]));
+        assert_eq!(told(2, &[1]), None);
+        assert_eq!(told(3, &[3, 2, 1]), Some(vec![3, 2]));
+        assert_eq!(told(4, &[3, 2, 1]), None);
     }
 }
