@@ -151,7 +151,6 @@ impl AlertKind {
         Self::DiskWaiting,
         Self::CopyKept,
         Self::CopyDiffers,
-        Self::SnapshotLost,
         Self::GuestFailing,
         Self::OwnerUnreachable,
         Self::StandbyLost,
@@ -172,6 +171,7 @@ impl AlertKind {
         Self::DriveShared,
         Self::SecondWriter,
         Self::BackupOverdue,
+        Self::SnapshotLost,
     ];
 }
 
