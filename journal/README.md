@@ -93,6 +93,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [precedence](precedence.md) | which order steers a disk that several want, and when a move gives way |
 | [returns](returns.md) | the order of a return, and the first record of changes |
 | [audits](audits.md) | a standby or an old image reads itself against its checksums, so that its owner need not be read; a return sends an exact record |
+| [return-times](return-times.md) | where a return's time goes; kept blocks are synced only when they are at stake; a record stays for an hour; rollouts audit ahead |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
 | [controller-crates](controller-crates.md) | the planner, the cluster, the policy and the controller as crates, and the layers within |
 | [controller-cost](controller-cost.md) | alerts, grants, roll calls and placement follow what changes; what an order of 6,000 moves costs |

@@ -34,9 +34,11 @@ is sent the recorded blocks, and gets neither a recovery point nor a cutover bef
 A return compares in full if the parting is missing or does not fit, if its position is not among the owner's ancestors, if over an eighth of the blocks lack checksums, if the record has expired, or if the
 audit fails. An image that is put back together with its checksums and its times fails the audit, unless each block that it lacks has kept its checksum.
 
-Tracking costs a guest what an asynchronous standby does. A record therefore lasts an hour, unless the disk is tracked anyway. That cost was not measured again, and the hour is a judgement.
+Tracking costs a guest what an asynchronous standby does. A record therefore lasts an hour, unless the disk is tracked anyway. [That cost did not show](return-times.md#what-a-record-costs) in a measurement.
 
 ## The figures
+
+[return-times.md](return-times.md) has newer ones, and what has changed since.
 
 `tidewater-bench return` ran on a quiet machine of 32 cores, with drives in memory, TLS, 25 Gb/s, and guests that each wrote 8 MB/s at random. "Before" is 6d85be04. "After" is 35e3b7a6 with the
 unmerged change below, which only the rows without a record use. Reads and sends are shares of the data.
@@ -62,8 +64,8 @@ unmerged change below, which only the rows without a record use. Reads and sends
 ## Wrong guesses
 
 - **The full comparison was thought to be bound by its one thread and its three syncs for each frame.** Comparing frames ahead of their turn on four threads, with one set of syncs for each batch, removed only 40% of the syncs and
-  about a tenth of the time. That change is not merged. The likely cause is that a reply waits for those syncs, and the sender's window follows the rate, so batches stay small. The next try
-  should answer at once, and sync only before a kept block is overwritten.
+  about a tenth of the time. The likely cause is that a reply waits for those syncs, and the sender's window follows the rate, so batches stay small. Answering
+  at once, and syncing only before a kept block is overwritten, did help.
 - **A standby's record is not only the blocks that differ.** It begins at the last checkpoint, up to a second before the standby was retired. The acceptance tests allow a standby those writes too.
 - **An heir needs its image's list of lost blocks.** It is not sent the marks that it already has, so it would have served them as data to a clone. A review found that.
 - **A standby whose drive hung in its inspection still looked caught up,** because its stream went on. It now reports that, and the evacuation goes elsewhere.
@@ -75,6 +77,5 @@ unmerged change below, which only the rows without a record use. Reads and sends
 
 ## What is left
 
-- The thin return takes five times a plain read, and nothing has shown why.
-- A rollout's moves keep no record, because they count as returns (`Move::may_be_returned`), and it audits no standby ahead of its turn. Its model still charges a handoff to both hosts' drives.
+- [The targets of time](return-times.md#what-stands-in-the-way) for one drive are missed.
 - Damage that keeps its block's checksum passes an audit. A scrub still finds it.
