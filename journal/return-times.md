@@ -37,7 +37,7 @@ A dense return to one drive ran only on 12 cores of a busy machine: 1.07 to 1.15
 | 0.05, after a preparation | met: 0.023 |
 | 1.2 of a rollout's reboots, sending under a tenth | missed: 1.52, sending 1% |
 
-The three that are met owe that to larger disks, and not to a change. The fixed costs are about 0.1 s to take the images over, and as much for the handoffs.
+Those that are met or nearly met had larger disks than before, and were not run with the earlier build. The fixed costs are about 0.1 s to take the images over, and as much for the handoffs.
 
 **Why the last were last.** An audit's disks share the drive equally, so all end together, and there is no tail. A comparison's moves take turns at their sources.
 
@@ -61,7 +61,7 @@ The guess behind the last one was that a stream's thread, blocked on a guest's w
 ## What stands in the way
 
 - **The changes are small writes.** Two percent of the data is 37,000 requests of 4 KiB beside 5,000 reads, and the drive has a request for nine tenths of the time. If the plain read is subtracted, a write costs 11 µs on a dense image. That alone is half of the read, so 1.15 is out of reach for this workload.
-- **A comparison writes each change twice,** since it first keeps the old block at its own offset. Writing those back took a quarter of the reading threads' and helpers' processor time. A packed file would end that, but operators read this one with `dd`.
+- **A comparison writes each change twice,** since it first keeps the old block at its own offset. Writing those back took a fifth of the reading threads' and helpers' processor time. A packed file would end that, but operators read this one with `dd`.
 - **On a thin image each change allocates a block.** ext4 does that under the inode's lock, and the kernel's workers spent 1.6 s of processor on it in a return of 1.8 s. The inspections ended about 0.4 s before the audits passed, and nothing has shown why.
 
 ## What a record costs
