@@ -7,7 +7,7 @@ import os, sys
 from rigs.sites import *
 store, ash, birch, cedar = Machine('store', 'controller'), *(Machine(name, 'agent') for name in ('ash', 'birch', 'cedar'))
 sh(f'set -e; umount {ash.dir}; truncate -s 0 {ash.device}; truncate -s 600M {ash.device}; mkfs.ext4 -q -b 4096 -m {0 if "control" in sys.argv else 5} {ash.device}')
-sh(f'set -e; mount -o loop {ash.device} {ash.dir}; chown 65534 {ash.dir}; chmod 755 {ROOT}; install -m 755 {BIN} {ROOT}/tidewater; mkdir {ROOT}/bin; mount -t tmpfs -o size=400M none {ROOT}/bin; mv {ROOT}/tidewater {ROOT}/bin')
+sh(f'set -e; mount -o loop {ash.device} {ash.dir}; chown 65534 {ash.dir}; chmod 755 {ROOT}; install -m 755 {BIN} {ROOT}/tidewater; mkdir {ROOT}/bin; mount -t tmpfs -o size=1G none {ROOT}/bin; mv {ROOT}/tidewater {ROOT}/bin')
 usual = ash.command; ash.command = lambda role: ['setpriv', '--reuid=65534', '--regid=65534', '--clear-groups', '--inh-caps=-all', f'{ROOT}/bin/tidewater', *usual(role)[1:]]
 for m in machines.values(): m.start()
 if until(lambda: ash.running['agent'].poll() is not None, 2) and 'root' in ash.log('agent'): verdict(False, '', 'the agent refuses this file system')
