@@ -21,3 +21,6 @@ A host that has sent only such reports for 10 s is *out of touch*, as one that i
 ## Cost
 
 None. A new leader has not seen those 10 s, so that host's first report to it ends the waiver, which must then be given again.
+
+**Reopened on 2027-01-10.** The story failed in 3 of 3 plays at 71bf5b27 and in 1 of 2 at 229de482, and passed twice at 7fea7fea. The waiver still works. The disk then waits again, because its owner distrusts its image, and the alert offers `disk force-start`.
+The story imitates a reboot by touching `identity`, which also looks like a restore. The suspect is [the fix for an older image](older-image-in-a-quiet-epoch.md), since the owner has stored no position yet. That was not traced.
