@@ -549,7 +549,8 @@ Waves kept their soaks and halted for deaths and reboots that no leader had seen
 Three changed tests had become looser. The log's test of damage left out the stamps after its last record, and no test bounded a standby's return exactly. Both are mended. The dashboard's cap on alerts had lost its only test, and has a new one.
 
 Of the 36 mutants that were new or changed between 7fea7fea and 3b406592, 33 were caught at once. `written-behind-unsynced` was caught only once a simulated durable write covered just its own sectors, as a forced write on a real drive does.
-All 318 tests of the simulation pass on that stricter drive. `no-guest-fence` and `no-replica-note` apply, and were not run.
+All 318 tests of the simulation pass on that stricter drive. The other two, and ten that came later, were caught on fcd3896c.
+Each mutant's test was run only with its flaw, and the 38 unchanged mutants were only seen to apply.
 
 ## 3b406592, on 2027-01-10 at 12:10
 
