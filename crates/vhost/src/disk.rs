@@ -104,6 +104,11 @@ pub trait Disk: Send + Sync + 'static {
         async {}
     }
 
+    /// Ends once no successor of this server would take the running guest for stopped. No request is taken before that.
+    fn outdate_stop(&self) -> impl Future<Output = ()> {
+        async {}
+    }
+
     /// Tells the disk that the guest is getting its first answer since its rings were started at `position`.
     fn note_passing(&self, _position: u64) {}
 

@@ -89,6 +89,7 @@ impl<'a, D: Disk> Session<'a, D> {
         let mut told_size_bytes = None;
         loop {
             tokio::task::coop::consume_budget().await;
+            self.note_resumption().await;
             let needs_write_session = self.needs_write_session();
             let has_arrived = needs_write_session && self.setup().has_arrived();
             let is_polling = self.requests.poll_for_a_slice(&mut self.setup());
@@ -271,6 +272,17 @@ impl<'a, D: Disk> Session<'a, D> {
             // Only an open device follows its disk, and a guest that has reconnected may stay idle.
             if let GuestState::Running(Some(id)) = state {
                 self.requests.device(SessionState::Bound(id));
+            }
+        }
+    }
+
+    /// Tells the disk of a guest that has begun to run, before that can write. A copy of its memory is outdated from then on.
+    async fn note_resumption(&mut self) {
+        if !matches!(self.guest_state, GuestState::Running(Some(_))) {
+            let state = self.setup().guest_state();
+            if let GuestState::Running(Some(_)) = state {
+                self.set_guest_state(state);
+                self.disk.outdate_stop().await;
             }
         }
     }

@@ -290,6 +290,11 @@ impl tidewater_vhost::Disk for Hypervisor {
         }
     }
 
+    async fn outdate_stop(&self) {
+        let guests = &self.disk.host.guest_list;
+        guests.await_stops_outdated(self.disk.record().id).await;
+    }
+
     fn note_passing(&self, position: u64) {
         self.note(|guest| guest.pass(position));
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use tidewater_ownership::{DiskId, DiskName, Guest, Guests, Process, RunId};
+use tidewater_ownership::{DiskId, DiskName, Guest, Guests, LastStop, Process, RunId};
 use tidewater_volume::unblock;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -60,6 +60,17 @@ impl GuestList {
         };
         let mut stored = self.stored.subscribe();
         let is_stored = |stored: &Guests| of_disk(stored) == of_disk(&self.borrow());
+        timeout(PATIENCE, stored.wait_for(is_stored)).await.ok();
+    }
+
+    /// Waits, as briefly, until the file shows no guest of `disk` as stopped that has run on.
+    pub(in crate::export) async fn await_stops_outdated(&self, disk: DiskId) {
+        let stopped = |guests: &Guests| {
+            let of_disk = guests.all().iter().filter(|it| it.disk == disk);
+            (of_disk.filter(|it| matches!(it.last_stop(), Some(LastStop::At(_))))).count()
+        };
+        let mut stored = self.stored.subscribe();
+        let is_stored = |stored: &Guests| stopped(stored) <= stopped(&self.borrow());
         timeout(PATIENCE, stored.wait_for(is_stored)).await.ok();
     }
 
