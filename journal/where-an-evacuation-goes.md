@@ -70,3 +70,16 @@ Three hosts that nothing had been tried on alternated with 229de482, once each. 
   With three, 14 lanes computed and 12 more waited for a core.
 - **The drive with flushes of 1 ms serves one request at a time,** and carries 28% of the link even for one idle, full disk. `life-thin` at half its size took 7.1 times the exact limit there, which is 1.9 times as long for each byte.
   Its worst guest kept 0.11 of its rate and stalled for 0.58 s, and a handoff took 245 ms. That was before the last two changes, and nothing was done about it.
+
+## Against the last release
+
+`life-thin` ran three times with 7fea7fea and with 4a92fea3, in turns on a quiet machine of 32 cores, with TLS and vhost-user guests.
+
+| | 7fea7fea | 4a92fea3 |
+| --- | --- | --- |
+| time over the exact limit | 3.96, 4.04, 3.98 | 1.38, 1.24, 1.29 |
+| the worst guest's share in its worst 2 s | 0.99, 0.99, 0.97 | 0.97, 0.96, 0.98 |
+| the longest handoff, ms | 13, 14, 61 | 25, 42, 38 |
+| syncs for each write before the order | 0.14, 0.13, 0.16 | 0.30, 0.30, 0.30 |
+
+The last row is worse, and its cause was not looked for.
