@@ -22,6 +22,6 @@ A pause waits for one small file, for at most a second. After that it goes on, s
 
 ## The same race at a resumption
 
-On 2027-01-10 the case `copied` failed once in the suite: the copy was served, and wrote. By reading, a resumption was still stored in the background. So if the agent was killed just after the guest's first write, the file still had the stop, and the copy stood exactly there.
+On 2027-01-10 the case `copied` failed once in the suite: the copy was served, and wrote. A resumption was still stored in the background, as `agent_is_killed_at_a_resumption.py` shows by slowing that file. So if the agent was killed just after the guest's first write, the file still had the stop, and the copy stood exactly there.
 
 A guest that runs on now gets no request served until the file has lost that stop. The wait is for one small file and at most a second, so a hung drive and a kill together can still let such a copy in. That also takes an operator who gives the copy the name of the ended run.
