@@ -122,6 +122,8 @@ fn a_stale_copy_that_was_lost_is_not_offered_and_alarms_nobody() -> Result<()> {
 #[test]
 fn a_command_finds_out_that_its_controller_lost_power_under_it() -> Result<()> {
     with_power_switches(|cluster| {
+        // The order must reach the paused host, so that must already be asking for orders.
+        cluster.cli().disk_create("first", GIB, "ash")?;
         cluster.node("ash").pause()?;
         // Left to itself, the client's TCP would first ask after 15 s.
         let hasty = cluster.cli().with_timeout(Duration::from_secs(14));
