@@ -38,8 +38,10 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [strict-mirroring](strict-mirroring.md) | a write during a ready move waits for the destination, and what that costs |
 | [thin-disks](thin-disks.md) | why a thin disk's move was slow, and the log that replaces the map of holes |
 | [scattered-disks](scattered-disks.md) | a quadratic search, the order of scattered disks, and two rules that left the link a third empty |
+| [crowded-drives](crowded-drives.md) | why a drive with slow flushes starved its guests, and what a guest that fills holes cost its own move |
 | [where-an-evacuation-goes](where-an-evacuation-goes.md) | the phases, the link's use and the threads' time of four evacuations, and what stands in the way |
 | [guests-beside-a-copy](guests-beside-a-copy.md) | traces of a commit beside a copy, of a write in a ready move and of a handoff, and two changes that gained nothing |
+| [commits-beside-a-copy](commits-beside-a-copy.md) | why a guest that commits loses half its rate beside a copy, two changes of the write path, and the gaps that remain |
 | [new-blocks](new-blocks.md) | undoing the writes to new blocks after a failed flush |
 | [witness](witness.md) | telling a harmless change of a copy's files from a rollback |
 | [stopped-clusters](stopped-clusters.md) | protocol 12: old registries are taken over, imported files are copied before use, and old releases are stored samples |
@@ -93,13 +95,14 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [precedence](precedence.md) | which order steers a disk that several want, and when a move gives way |
 | [returns](returns.md) | the order of a return, and the first record of changes |
 | [audits](audits.md) | a standby or an old image reads itself against its checksums, so that its owner need not be read; a return sends an exact record |
-| [return-times](return-times.md) | where a return's time goes; kept blocks are synced only when they are at stake; a record stays for an hour; rollouts audit ahead |
+| [return-times](return-times.md) | where a return's time goes; inspections leave writes half of the queue; the test of each claim; kept blocks are synced only when they are at stake; a record stays for an hour; rollouts audit ahead |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
 | [controller-crates](controller-crates.md) | the planner, the cluster, the policy and the controller as crates, and the layers within |
 | [controller-cost](controller-cost.md) | alerts, grants, roll calls and placement follow what changes; what an order of 6,000 moves costs |
 | [views](views.md) | readers of the controller's state get a copy that shares its structure, in place of a lock |
 | [small-reports](small-reports.md) | written hosts' reports, patient agents, large orders and rollouts; why 10,000 hosts still fill the leader |
 | [pulses](pulses.md) | where the leader's time goes; a calm host sends only numbers; a convoy at the state's lock; what stops 10,000 hosts |
+| [slow-answers](slow-answers.md) | signs of life in place of second tries; lanes of threads; a warm leader; 10,000 hosts on separate machines, with faults |
 | [fine-print-of-hosts](fine-print-of-hosts.md) | rare limits of storage, drives, names, etcd and restores that the manual leaves out |
 - [where-the-time-goes](where-the-time-goes.md): an evacuation of 300 of 2,000 real agents on separate machines, phase by phase.
 | [busy-leader](busy-leader.md) | a leader keeps its lease, and hosts join and get their orders, while it is overloaded |
@@ -135,6 +138,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
 | [records ahead](records-ahead.md) | backlogs are sent and a standby is folded before a handoff, so its pause carries only the last additions |
 | [backups](backups.md) | a backup's changes are a backlog that is never sent, and its instant need not be exact |
+| [snapshot schedules](snapshot-schedules.md) | retention counts newer snapshots and not only time; a standby takes its own, and no other copy is sent them |
 | [snapshot times](snapshot-times.md) | old blocks are saved while the image takes the batch before; what a snapshot costs a guest and a move |
 | [snapshot transfer](snapshot-transfer.md) | a replica gets a snapshot as its difference from an instant that it has |
 | [reverts](reverts.md) | a revert waits for no standby, and one that is started from before its end does it again |

@@ -25,5 +25,27 @@ lost rack, a dead switch. Its guests flush writes for ten more minutes until the
 
 An owner that is cut off from both goes on acknowledging writes, and nothing can bound those. They stay in its kept copy.
 
-A protected VM whose standbys are asynchronous is refused. Each standby would start from its own newest point, and those do not fit together. Serving the common point under the old names needs a standby that can go back to a pin.
-A revert could now do that. The standbys' host would turn the pinned cut into a snapshot, and one transaction would start every disk and order it back to that. It has not been built, because the model of reverts must first cover a registry that is restored in between.
+## A protected VM
+
+Each of its asynchronous standbys would start from its own newest point, and those do not fit together. So such a VM was refused at first. The options were compared by reasoning, and only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Turn the pinned cut into a snapshot, and have the start order a revert to it | This was my first design. A revert is safe because the owner stores it before it begins, and here the owner is dead. If the registry is then restored and the old owner returns, the standby keeps an order that nothing outranks, and carries it out at its next promotion. |
+| Take the standbys back first, and then start them as usual | The old owner may return in between, and the disks have then given nothing up. The standbys would have to be fenced by a stage of their own. |
+| **Name the standbys as owners, and let none claim its disk until all have gone back** | Chosen. It adds one field to the record, and none to a copy's files. |
+
+A standby stages the cut's old blocks as it would a catch-up, and seals them as one recovery point. So it is never half done, and needs no record of its progress. It forgets its checkpoint first, so an old owner that returns compares it.
+It keeps its position, since a lower one would look like a rollback. A standby that is in sync never goes back, because a restored registry could then promote it as if it had every write.
+
+`ownership/tests/rewind_model.rs` runs the real record and roll call for two disks, with two restores and the old host's return. It shows that three rules are needed:
+
+1. The disks are released together. Otherwise a restore leaves one served from the cut, and the other from its old owner.
+2. That is not enough, since the claims are separate. So each standby first notes the start, and a roll call that finds such a note waits for an operator. The same tear is still possible for a VM that is not protected, which was never promised one instant.
+3. A standby keeps its pin until it has won its disk, because a restored registry may ask it to go back again.
+
+A second reader then broke it, by following the alert. With one disk served from the cut, the others' alerts still named the old owner's newer copies, and that start was accepted.
+The alert now names the standby beside the served disk, and the other start is refused without `--own-point`. The model could not show that, since nobody forces a start in it.
+
+**What remains.** If a standby loses its pin after the start, its whole VM waits, and says so. `disk force-start --own-point` then takes that disk as it is. That can also follow if the old owner streams again in the moment before the standby hears of the start.
+The work is that of a catch-up of all that was written since the common point, and has not been timed.

@@ -22,8 +22,8 @@ The replica *inspects* its image against its own checksums, beside the stream an
 (`mirror/sender/audit.rs`). Neither step decides anything: each names doubtful blocks, which are compared by hash. So a block that is written while it is inspected needs no care,
 and neither does one without a checksum. A true difference starts the full comparison, which alone says that two copies differ.
 
-An audit counts for an hour, and not across a restart of the owner. A handoff that is held for longer repeats it (`agent/copy/audit.rs`). The inspections of one drive share four
-threads, and give way to guests as a copy does.
+An audit counts for an hour, and not across a restart of the owner. A handoff that is held for longer repeats it (`agent/copy/audit.rs`). The inspections of one drive share eight
+threads, or four beside guests, and give way to those as a copy does.
 
 ## The record
 

@@ -228,3 +228,33 @@ These runs are of 07b775ec. Each had the settings of the suite's test of its mix
 
 **No mix reached the target of 1,000 faults.** Two runs of earlier builds of that session reported `NoRecovery` on an overloaded machine, and neither had a lost write or a wrong read.
 In one, with VMs and the seed 2350291754, handoffs took up to 2 s and a standby's lag stayed at 1.5 s. In the other, with the seed 1514695640, writes stalled for 9 to 13 s. Overload is the likely cause, but that was not proved.
+
+## Power cuts and failed syncs, on the one log
+
+On 2027-01-10, each row ran two clusters with a new seed, on 32 cores that were shared with builds and tests, at a load of 110 to about 400. The binaries were release builds, which have no crash points.
+
+    torture run --clusters 2 --under /dev/shm --faults PowerCut,FailingSyncs --duration 900
+
+*Before* is b108e9c6. *After* has the [two changes of the write path](commits-beside-a-copy.md), and the fix of the bug that the second row found.
+
+| code | options | seed | power cuts | failed syncs | flushes | reports |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | | 494978720 | 355 | 82 | 96,635 | none |
+| before | TLS; only failing syncs, and the cuts that follow them | 3914949765 | 27 | 232 | not noted | `GuestStalled` and `NoRecovery`: [the product](bugs/refused-writes-each-dial-the-owner.md) |
+| after, without that fix | TLS; one cluster | 1509644021 | 4 | 2 | not noted | `NoRecovery`: that bug on one disk, and two others were 3 and 4 s late |
+| after | | 3766567917 | 288 | 71 | 92,889 | `NoRecovery`: once 0.1 s late, and slow starts in both clusters |
+| after | TLS | 2967782687 | 408 | 86 | 153,087 | `NoRecovery`: slow starts in one cluster |
+| after | | 2612905104 | 297 | 53 | 114,567 | none |
+| after | `--mix caches`, with 129 kills too | 817854159 | | 97 | 82,588 | `NoRecovery`: a damaged file system |
+
+**In those 2,002 faults no flushed write was lost, no read was wrong, and no sound block was called damaged.** But five of the seven runs failed, each because something did not recover in time.
+Five more clusters that had been started with the third row's were stopped after three minutes, to take the fix. They had reported nothing, and are not counted.
+
+- **Slow starts.** Within the same minute, at the highest load, five agents of three separate clusters each took about 35 s from a power cut to their first line of log. They then recovered as usual.
+  Other tests had left 15,000 files in `/dev/shm`, which a starting agent lists. That is the suspect, and it was not proved.
+- **A damaged file system.** After a dropped cache and a power cut, ext4 had a directory entry for a deleted inode, and one standby could not be opened. It said so, and its owner went on serving.
+  The rig runs no replayer, and leaves the file system mounted for 2 s after the failure. So this looks like [the known limit](limits.md#a-dropped-cache), but the file system's journal was not examined.
+
+Four more clusters then ran a debug build of 93bec039, two with every crash point (seed 3465140689) and two with TLS (seed 1393752279). They made 106 power cuts and 15 failed syncs, and lost no write.
+**Both runs failed with `NoRecovery`,** and three of the clusters ended within three minutes. The load was about 200, and most of their recoveries took 8 to 30 s. In one, a drain overran its 350 ms and the handoff was being retried.
+In another a prepared move was queued because its comparison had found the standby out of reach, and in the third an attached guest's writes took over 5 s. Starvation is the likely cause, but that was not shown. **The campaign has not been run on a quiet machine.**

@@ -27,3 +27,9 @@ still pointed upward in `policy`, and 20 of its modules formed one cycle. Moving
 - `Fleet` still has every subject's memory, though only as data.
 - Some small decisions are still beside their loops and handlers, as in `controller/reconciler/planning.rs` and `controller/http/`.
 - `cluster` and `policy` allow public items without comments. About 380 had none, most of them fields.
+
+## The volume's cycle grew back
+
+The stamped log and the snapshots joined 13 of the volume's top-level modules into one cycle again, since nothing checks that within a crate. Two references had caused most of it.
+The checksums read the logs of owners and standbys after a crash, and now ask a trait for that. The state file took the whole verdict on a copy's files, and now holds its stamp and takes two fields.
+The largest cycles of `controller`, `volume` and `agent` then had four modules each, counted from their `crate::` paths without tests.

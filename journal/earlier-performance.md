@@ -659,3 +659,76 @@ A commit takes 1.01 flushes of the owner's drive, 1.03 during a first pass, and 
 - a standby's lag, which was under 1 s, except that it reached **6.4 s** while a reader held a point under 75,000 random writes a second;
 - an agent's memory with 20 busy disks, and the time that it needs to restart;
 - a move of 40 GiB, with its [plot](../docs/long-move.svg) and its [samples](../docs/long-move.txt).
+
+## Up to b108e9c6
+
+This was the page on performance then.
+
+### Evacuating a host
+
+    tidewater-bench evacuate host:11 lab/workloads/life-thin.json --tls --guests vhost --lane-workers --guest-cores 4 --only tidewater --breakdown
+
+The other `life-` workloads also had `--scale 0.25`. These figures are of d29cdfbe, with 6 to 9 GiB in each run. The *exact limit* also counts the packets' headers, and the data that guests add.
+
+| workload | its disks and guests | runs | over the wire limit; the target is 1.1 | over the exact limit | 229de482, over the wire limit |
+| --- | --- | --- | --- | --- | --- |
+| `life-idle` | one disk, no guest | 1 | 1.08 | 1.04 | |
+| `life-commits` | one guest that flushes every write | 1 | 1.10 | 1.06 | |
+| `life-host` | twelve busy ones | 3 | up to **1.24** | up to 1.20 | 1.27 |
+| `life-thin` | fourteen huge ones with little data | 2 | **1.38, 1.39** | 1.27, 1.28 | |
+| `life-random` | 73,000 random writes a second | 2 | **1.58, 1.73** | 1.52, 1.67 | 1.82 |
+| `host:11`, `host:12`, `host:13` | generated, and never tuned on | 1 each | **1.31, 1.18, 1.28** | 1.24, 1.13, 1.20 | 2.05, 1.60, 1.74 |
+
+A file takes about 20,000 separate pieces a second, so one very scattered disk cannot fill a fast link. At 100 Gb/s, one drive took **3.1** times the wire limit and three took **2.4**, which is 0.94 and 1.24 times as long as a plain TCP copy.
+[The journal](where-an-evacuation-goes.md) shows where the time goes.
+
+#### Guests during a move
+
+**A guest that waits for each request loses about half of its rate,** even beside a slower copy. These are the worst guest's figures, each from the worst of those runs.
+
+| workload | its share in its worst 2 s; the target is 0.8 | longest stall, ms | the same before the move | longest handoff, ms; the target is 5 |
+| --- | --- | --- | --- | --- |
+| `life-commits` | **0.44** | 11 | 8 | **6** |
+| `life-host` | 0.87, and **0.65** in a disturbed run | **36** | 6 | **25** |
+| `life-thin` | 0.99 | 65 | 53 | **24** |
+| `life-random` | 0.90 | **70** | 9 | **11** |
+| the generated hosts | 0.88 | 270 | 270 | **106** |
+
+A paced guest's own gaps count as stalls. In `life-host`, the guest that loses most runs on the destination.
+
+PostgreSQL kept **0.43** of its transactions during moves with one client, and **0.62** with eight (`tidewater-bench database`). While a held move is `ready`, a guest that makes one write at a time keeps [about a third](guests-beside-a-copy.md) of its rate.
+
+### Returns and handoffs to standbys
+
+    tidewater-bench --tls --guests vhost return lab/workloads/return-dense.json --scale 0.25
+
+[These runs](return-times.md) are of d427c4c9. A *plain read* of all the data is the least that an audit needs, and the target for a return is 1.15 times that.
+
+| what | runs | over a full copy | over a plain read |
+| --- | --- | --- | --- |
+| a return of full disks, on a busy machine | | 0.68 | **1.6** |
+| the same with three drives, on the quiet one | 1 | 0.34 | **1.6** |
+| a return of disks with scattered data | 3 | 1.36 | **2.7** |
+| a return without a record of changes | 3 | 1.46 | **2.8** |
+| a protected host, until its last handoff; the target is 0.2 | 1 | **0.21** | |
+| the same after a preparation | 1 | 0.02 | |
+
+### Serving guests
+
+    tidewater-bench serving --tls --guests vhost --size-gib 1 --seconds 2
+
+A *commit* is a write of 4 KiB and a flush. These are medians of three runs with the changes of b3988eec. QEMU has no replica.
+
+| requests a second | no replica | async standby | sync standby | QEMU |
+| --- | --- | --- | --- | --- |
+| commits | **4,924** | **4,630** | **2,363** | 5,258 |
+| writes at depth 32 | 72,000 | 109,000 | 68,000 | 94,000 |
+| writes of 1 MiB | 6,525 | 1,689 | **1,489** | 7,312 |
+
+The targets for commits are 1.4, 1.3 and 0.7 times QEMU's rate. Commits into holes reach **0.75** of the others' rate, and large writes with a sync standby fill **0.52** of the link. Twenty busy disks took 574 MiB on their host, and 107 MiB of shared memory.
+The journal has [the time of each step](write-path-times.md), also with slow flushes, and [the runs](write-behind.md).
+
+### Not measured on this version
+
+[The journal](earlier-performance.md#up-to-229de482) has earlier versions' figures for evacuations by QEMU, at full size, after a preparation and while machines fail, and for a standby's lag.
+On a drive that serves one request at a time and flushes in 1 ms, an evacuation [starved a guest](where-an-evacuation-goes.md#what-stands-in-the-way) shortly before this version.

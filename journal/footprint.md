@@ -30,7 +30,8 @@ only connections to the same drive share a thread. Guests whose disks are on oth
 | streams that are sent, for each drive | 8 | 12 |
 | streams that are received, for each drive | 16 | 8 |
 | lanes, in each direction | 6 | none |
-| lending a standby to an owner that is rebuilt, for each drive | 8 | 8 |
+| lending a standby to an owner that is rebuilt, or sending snapshots, for each drive | 8 | 8 |
+| filling new disks, or receiving snapshots, for each drive | 4 | 12 |
 | trackers, for each drive | 4 | 8 |
 | transfers that an io_uring cannot make, for each file system | 8 | none |
 | decisions, reports and the copies' small files | 1 | 512 |

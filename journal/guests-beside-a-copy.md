@@ -22,7 +22,7 @@ We let it poll for up to 600 µs while its host has lanes ("Try keeping a guest'
 | with longer polling | 0.95, 0.39, 0.79, 0.70, 0.56, 0.80, 0.52, 0.67 |
 | without | 0.71, over 0.95, 0.63, 0.54, 0.75, 0.56, 0.78, 0.65 |
 
-No gain shows, and it costs a processor, so it was taken back. But it was never timed on the quiet machine, where the fixed cost appears, and it remains the first suspect. The second is that a move applies and sends each write at once, where a standby gathers them.
+No gain shows, and it costs a processor, so it was taken back. [On the quiet machine](commits-beside-a-copy.md) it gained nothing either, and that entry has the cause of the fixed cost.
 
 ## A write in a ready move
 

@@ -42,3 +42,14 @@ A forwarding agent that held a vanished guest's write still kept its place until
 
 The place is kept only in memory. After a restart of the owner's agent or a failover, or once the writer's host has had no session for 3 s, the address that comes first gets it, and the other waits. Two clients at one address both write.
 Until `upgrade finish`, the rule covers only clients of the owner's own agent, and raises no alert. A guest therefore belongs on an attachment.
+
+## Handoffs in quick succession
+
+`plain_writers_take_turns.py` hands its disk over about eight times a second, and failed in two whole runs of the suite in a row, with EIO for a write that had waited. More plays showed three things.
+
+- **Under load it still fails now and then.** One of eight plays beside the suite got EIO. One of 24 on starved cores had a write land while the first client was connected.
+  That client's agent makes a route at most every 250 ms, so it has probably missed every owner for 3 s. The logs do not show that.
+- **The EIO has no proved cause.** A source that gave up on passing the tickets was one, and is fixed. A write whose first answer a handoff had cut off also failed at the next owner's refusal.
+  It now waits, if that refusal comes within 3 s, in which its own place cannot have lapsed. A first version had no such limit, and a review found that it could land twice around another's write.
+  None of 48 later plays got EIO, but none took that path either, so the change is only reasoned. Both ways to an EIO are now logged.
+- **On an idle machine each turn takes 17 s,** and not 3. An inherited place's time runs only from the first look at it, and most of these owners have none before they hand over.

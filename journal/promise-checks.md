@@ -566,3 +566,77 @@ Some of the unchecked ones held on earlier commits of that day. `openstack-sampl
 
 A run of eleven clusters on 53423bf7 reported P208, because a failed flush had raised no alert. That was the trial's error: the kernel's log shows that XFS had shut itself down, and the replayer had mounted it again within 0.1 s.
 The trial now asks that log, and then checks the replay and the data instead.
+
+## The second reading of the reworded promises and of changed tests
+
+This is of b108e9c6, by a reader who had written none of it.
+
+| what was read | verdict |
+| --- | --- |
+| Every promise, against its wording in 7fea7fea | Nearly all were only shortened, or are stronger. P40, P84, P86, P113, P121, P140, P173 and P193 are narrower on purpose. The changelog described those changes without naming the promises, and now names them. |
+| P21 and P80 | P21 had lost its "only", and P80 had come to say that nothing but a command or a timer ends a wait, which a returning host also does. Both have their old sense again. |
+| The trial `drive_stays_stopped` | **It had become looser.** It excused a replay whenever the kernel logged a "Log I/O Error" for that XFS. But `xfs_io -x -c shutdown` logs just that too, after the line "User initiated shutdown received". So a replayer that shut down an XFS with an operator's file would have passed. The trial now excuses only an error that comes before any such line. |
+| The rule in `lab/formats` that a JSON variant may gain a field | As strict as the rule for structs. It allows one last field with `default` and `skip_serializing_if`, and none in a positional encoding. Its one use, a template's `snapshot`, is set only after `upgrade finish`. |
+| The move of the stories, which deleted one faulty drive | As strict. The drive that is left has the same code, and three more controls that do nothing while they are zero. The other deleted files were symbolic links. |
+| `a_new_owner_whose_directory_was_copied…` | It had never checked that the record was forgotten, since it accepted an audit in place of a comparison. It now forbids the audit, and after a forced start the use of the old image. A new test beside it moves the disk on first. A forced start keeps only the last owner's image, so that test always returns to an image for which there had been a record. With the copying left out it fails, as it should. |
+
+## Checks before the schedules, the start from a common point and the warm leader were merged
+
+On b108e9c6 the storm, `strict`, a drill, the three libvirt parts and every trial ran for one pass each, at a load of 60 to 200 on 32 cores. That was the first run since the rigs had moved, and all of them still worked.
+
+| report | how | what it was |
+| --- | --- | --- |
+| P184: a guest on a slow drive stalled for 2.48 s during its evacuation, and 0.62 s before. | the trial `limping` | A listed defect, which has since been [fixed](crowded-drives.md). |
+| P31: a prepared move stayed `copying`. | the trial `returns` | The trial's error. The story before it had just killed the move's destination. Such hosts are now cordoned first, which a second reader has checked. |
+| P54: `disk verify` exited 0 for a damaged standby. | the new trial `leaders` | The trial's error. The block failed its checksum and was mended before the command ended. The damage now keeps its checksum. |
+| A plain client wrote after a revert, through a second connection that had been idle. | reading, then a story | Fixed before that change was merged. |
+| P47, P240: after a restore between two disks' claims, the alert's command started the other disks from their old owner, and tore the VM. | the new trial `losses` | Fixed before it was merged. Later runs of the trial did not meet that moment again, so only the fixer's own test shows the fix. |
+| P271: a repaired standby's own snapshots could not be read, and no alert said so. | the new trial `schedules` | Fixed before it was merged. |
+| P78: just after a revert, a new reader through another host hung for 60 s, and `owner_unreachable` fired. | the same | **Open, and not explained.** See below. |
+
+The warm leader, the giving up of a standby that crawls, and two changes to the log were checked mostly by reading, which found nothing. No real agent has met a warm leader in this check, since that needs over 500 hosts.
+
+### The reader that hung after a revert
+
+A VM of two disks had sync standbys, which took a snapshot every second, and had been promoted 9 s before. Its revert exited 0. A plain client then connected through a third host, and its first read got no answer in 60 s.
+The owner's streams and the schedule went on, and no daemon logged an error. The alert means that the owner answered neither pings nor new sessions, which suggests a thread that was blocked. Nothing was lost or read wrongly.
+
+It happened once, at a load of about 100, on a build from just before the schedules were merged. About 450 more reverts, of which 221 followed the same steps, did not repeat it, so there is no stack and no story. The trial reports it as P78.
+
+### A lag's alert during an election
+
+On df94e64b the trials `schedules` and `losses` and a storm held, and `leaders` reported P87 at a load of 250. The leader had been cut off, and an owner needed 5.1 s to reach the next one. So `standby_lag` fired for 0.14 s, for a standby that was sound.
+P39 and P40 demand that alert once a lag has not been measured for so long, but the trial demands an election without it. The trial is unchanged.
+
+It happened again on fa667314, so in two runs of three. The election takes 3.4 s. A round of reports that begins just before its end hears "no leader" from two controllers, and still waits 2.5 s for the silent one.
+Ending that round sooner would avoid the alert. That was not tried. A storm, the drill `failovers` and the trial `copies` held on that commit.
+
+## 93bec039, on 2027-01-10 at 16:00
+
+The parts were openstack-sample, storm, trials, libvirt, strict, drills, stories, with the seed 1 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P78 (in trial-losses), P93 (in trial-security).
+- **Not checked:** P202, P203, P207.
+- **Held,** with the number of tests: P1 (237779), P2 (102689), P3 (236922), P4 (63263), P5 (102746), P6 (102689), P7 (5), P8 (2), P9 (1), P10 (719), P11 (10370), P12 (39509), P13 (1063), P14 (10716), P15 (35), P16 (63190), P17 (63200), P18 (22), P19 (94), P20 (46), P21 (2), P22 (332), P23 (14), P24 (1), P25 (20), P26 (226083), P27 (225536), P28 (4), P29 (14), P30 (628), P31 (11), P32 (7), P33 (7519), P34 (3), P35 (2), P36 (504), P37 (72), P38 (7355), P39 (963), P40 (175), P41 (6), P42 (60), P43 (4), P44 (225535), P45 (14), P46 (202), P47 (10), P48 (4), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1352), P54 (221), P55 (2), P56 (136), P57 (3), P58 (70), P59 (15), P60 (4), P61 (807), P62 (432), P63 (32), P64 (15), P65 (17), P66 (3), P67 (7246), P68 (4), P69 (2), P70 (128), P71 (89), P72 (13), P73 (2), P74 (2), P75 (11), P76 (3), P77 (1), P79 (11), P80 (1), P81 (6), P82 (89), P83 (16446), P84 (302), P85 (244), P86 (919), P87 (37), P88 (2), P89 (21), P90 (11), P91 (18), P92 (15), P94 (4), P95 (4), P96 (4), P97 (7), P98 (47), P99 (5), P100 (1), P101 (4), P102 (8), P103 (10), P104 (70), P105 (1), P106 (1), P107 (1), P108 (1), P109 (6), P110 (1), P111 (1), P112 (1), P113 (1), P114 (2), P115 (11), P116 (1), P117 (1), P118 (2), P119 (7), P120 (1), P121 (1), P122 (8), P123 (5), P124 (2), P125 (11), P126 (6), P127 (4), P128 (4), P129 (2), P130 (6), P131 (3), P132 (4), P133 (3), P134 (1), P135 (2), P136 (1), P137 (2478), P138 (5), P139 (3), P140 (1022), P141 (1), P142 (2), P143 (1), P144 (1), P145 (633), P146 (4), P147 (2), P148 (1), P149 (1), P150 (1), P151 (7), P152 (4), P153 (193), P154 (393), P155 (384), P156 (7), P157 (6), P158 (121), P159 (1), P160 (25), P161 (4), P162 (2), P163 (1), P164 (1), P165 (1), P166 (1), P167 (1), P168 (1), P169 (1122), P170 (2), P171 (1), P172 (3), P173 (1), P174 (5), P175 (10), P176 (3), P177 (1), P178 (363), P179 (4), P180 (8), P181 (2), P182 (5), P183 (5), P184 (1), P185 (1), P186 (1), P187 (2), P188 (2), P189 (11), P190 (5), P191 (3), P192 (1), P193 (2), P194 (2), P195 (1), P196 (1), P197 (1), P198 (1), P199 (3), P200 (1), P201 (1), P204 (1), P205 (2), P206 (1), P208 (12), P209 (1), P210 (3), P211 (2), P212 (1), P213 (1), P214 (1), P215 (8), P216 (2), P217 (3), P218 (2), P219 (1), P220 (1), P221 (1), P222 (2), P223 (42), P224 (1), P225 (2), P240 (13), P241 (3), P242 (16), P243 (14), P260 (36), P261 (27), P262 (7), P263 (2), P264 (8), P270 (686), P271 (174), P272 (7), P273 (4), P274 (8), P275 (22), P280 (44), P281 (25), P282 (11).
+This run was made by a model that had written none of the product, on a debug build, at a load of 150 to 300 on 32 cores. No cluster was repeated for it. In it no flushed write was lost, no read was wrong, and no disk had two writers.
+**But following up one of its two reports found a loss.** A second reader has checked both changes of the trials.
+
+| report | what it was |
+| --- | --- |
+| P93: Cinder got 400, and not 403, from three routes of snapshots. | The trial's error. Cinder may now use those routes, and the trial sent an empty body. It now names a disk that is no volume, and a VM, and demands the same refusal. That story then held, with 844 tests. |
+| P78: a protected VM was not served after a restore of the registry. | The trial's error. The alert's command waived some dead hosts, the next alert asked for a forced start, and the trial obeyed only once. It now obeys twice. |
+| **P1, P47, P240:** after that forced start, the old owner lacked its last flushed writes. | **A loss,** which the recorded run did not reach. It is [fixed](bugs/rewound-standby-lends-old-blocks.md). |
+
+P202 and P203 have no test in this check, and P207 needs all of Tempest.
+The whole check was not repeated after that fix, or after the few others that followed 93bec039. Only the story of that loss was played on 75eaa8fb.
+
+### The stories of fixed defects
+
+The suite's own ran with it. Of the others, all 901 plain ones were played once on 93bec039, beside the check above, and 899 passed.
+
+| story | what happened |
+| --- | --- |
+| `backups/backup_leaves_intent_log_growing.py` | Its guest was too slow at that load to show anything. |
+| `durability/slow_sync_standby_is_never_in_sync.py` | Its standby was dropped during the set-up, when both drives became slow at once. That happened in 1 of 20 more plays, and in 2 of 20 with a build from before the rule for crawling standbys. |
+
+Of the 156 with VMs, 74 were played, those about saved memory first, and all passed. The other 82 and the 25 with a cloud were not.

@@ -93,6 +93,8 @@ A pulse skips the checks against the registry, so it counts only under the gener
 
 ## What stands in the way
 
+The first of these is mended in [slow answers](slow-answers.md), which also has a warm leader.
+
 1. **A slow answer still makes more work.** An agent that gives a request up, or gets another controller's answer first, closes that connection, and a timeout ends its poll too. With 10,000 hosts under TLS on
    [separate machines](where-the-time-goes.md), an evacuation made 1.1 million connections in three minutes and never recovered. An abandoned try must be left to finish, or share one HTTP/2 connection.
 2. **A pulse still costs the one thread about 70 µs,** in cache misses, and more while a view is alive, since the host's whole status is then copied. 10,000 hosts leave it little room for a wave of full reports, as after an election.

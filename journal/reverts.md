@@ -35,7 +35,7 @@ The leader begins all of a VM's disks in one transaction. When each owner began 
 
 - Each stage of a revert, and each later cold start, restarts the disk's async streams, since a replica must store the stage first. That restart is the first branch of the stream's own task, and not a barrier.
 - A protected VM gets no common point during a revert, so a long one raises `standby_lag`.
-- Plain exports have no fence. A tool whose host was cut off until its session ended may write into the reverted disk when it returns.
+- Plain exports have no fence. Their clients [are disconnected](bugs/plain-client-outlasts-a-revert.md), but one that reconnects by itself passes for a new one.
 - The room that is asked for is an estimate. The owner waits below 64 MiB, but a full standby gives up its oldest snapshots, with the usual alert.
 - `disk recover` warns of every copy from before the last revert's end, including those that are whole.
 - A revert's speed has not been measured. It reads and writes 4 MiB at a time.

@@ -85,3 +85,47 @@ The runs in the table above have that fault too. **No fair comparison of the two
 - **Room in a full fleet.** A host of `full` has 7.2 MiB where the best schedule has 8, because of the reserve and of 76 to 170 KiB of files for each copy. The model took 1.1 to 1.3 with 7.7 MiB, and 1.3 to 1.5 with 6.9.
 - **The search.** Ten times as many tries take the model from 1.28 to 1.22 on `giants`, and from 1.21 to 1.18 on `standbys`. The first hosts are chosen after 0.3 s.
 - **A return can lose its stale copy** between the scheduler's look and its move, and is then sent whole. That cost 12 to 58 MiB in two runs of `giants`.
+
+## New fleets on a quiet machine
+
+These are runs of 434f272c with the haste that is described below, optimized without LTO, on 32 cores of their own. Four fleets ran side by side. The seeds 2701 to 2703 had never been used, and each generated fleet ran once.
+Every rule held, and every byte was right. The bytes have a target of 1.1.
+
+| fleet | time over the best | without haste, at the same time | bytes over the best |
+| --- | --- | --- | --- |
+| `fleet-mixed`, three runs; the target is 1.1 | 1.04, 1.05, 1.05 | | 0.94, 0.94, 0.99 |
+| `spare`, `mixed`, `uneven`, `slow`, `uplink` | 1.15, 1.15, 1.16, 1.17, 1.19 | | 0.99 to 1.08 |
+| `giants` | **1.32** | | **1.15** |
+| `standbys` | **1.29, 1.27, 1.40** | 1.33, 1.29, 1.37 | 0.99, 1.07, 0.99 |
+| `full` | **1.44, 1.38, 1.40** | 1.47, 1.41, 1.41 | **1.12, 1.14,** 1.09 |
+| the first `full`, with disks, drives and links twice as large | 1.09 | | **1.12** |
+
+**Haste.** A plan's next step often waits for room that only a later report shows, and a report woke no round. For half a second after each change there is now a round every 20 ms.
+Five of the six pairs gained 0.01 to 0.03, and one lost 0.03. That is less than the seeds differ, so the gain is likely and not proved.
+
+**What was tried in the model,** on the seeds 1 to 6 of each kind, each with three searches of 20 tries. Its noise is about 0.01. Nothing here was kept.
+
+| change | `standbys` | `full` |
+| --- | --- | --- |
+| none | 1.199 | 1.068 |
+| a temperature of 0.001, or of 0.008 | 1.203, 1.219 | 1.066, 1.063 |
+| half the price for a byte | 1.193, with 2% more bytes | 1.063 |
+| no price for a handoff, or a third for an uneven end | 1.209, 1.202 | 1.063, 1.064 |
+| first send whatever fits a patched host | 1.204 | 1.060 |
+| prefer the tightest fit | 1.209 | 1.065 |
+| twice the price for an unpatched host | 1.204 | 1.065 |
+| more chance in the choice of a host | 1.199 | 1.066 |
+| more changes of the order, or fewer | 1.201, 1.224 | 1.061, 1.058 |
+
+With 0.8 MiB less room on each host, the most promising mixtures gained at most 0.02 on either kind, and `standbys` then sent up to 3% more. So the search is not what misses the targets.
+
+**Why each misses.**
+
+- **`full`, by 0.13 to 0.19.** A host has about 8 MiB free, and the small files of its 20 or so copies take a good part of that, which the best schedule need not find room for. Hosts spend 15 to 25 s waiting for room, and then share the link of the one that has some.
+  In the model, 0.8 MiB less on each host adds about 0.1. The same fleet at twice the size, where those files weigh half as much, took 1.09 instead of 1.44. That is one run, but it suggests that real drives would meet the target.
+- **`standbys`, by 0.02 to 0.15.** Such a rollout takes 22 s, of which 12 are reboots. Handing a host out and counting it as back take 0.5 to 0.6 s together, or 2.9 to 3.9 s in all, and the best schedule has neither. That is about 0.2.
+  It is the wait for evidence that the host is safe, and that its standbys follow again. The canary added 0.04 in the model, on two fleets. Beside a real reboot of minutes, that wait would be nothing.
+- **`giants`, by 0.07.** It sent 1.15 times the bytes, which by itself is about 0.09 of the time. An earlier seed took 1.20. I did not find out whether those bytes were detours, or returns that had lost their stale copies.
+
+**A standby can fall behind.** In one of the seven runs of `full`, without haste, one lagged by 33 s while its host was up. In the other 21 runs no lag reached a second. A rollout fills a host until half its headroom is left, which is 0.2 MiB here, so
+its catch-up probably lacked room. No log was kept. Holding room back for standbys was not built, because room is what such a fleet lacks.

@@ -53,3 +53,20 @@ With [one flush for a commit](one-flush.md), the stall was 1.6 and 2.2 s, and th
 The throttle now goes on until at most two staged writes are left, and the image gets as many writes at once as take 40 ms, in place of 80. Together they gave 1.1, 1.2 and 1.3 s, and they were not timed apart.
 
 Those three runs passed, but too narrowly to call the defect fixed. The first disk's handoff still competes with the next move, whose tracker takes 2.5 s of syncs to open. Making that move wait is the next step, and needs a bound for when no controller answers.
+
+## The last two steps
+
+The story often passed by then, but only by chance. A timeline of its stalls showed the next move starting just as the first caught up, so the handoff shared the drive with a new tracker's syncs. The guest of a tracked disk also stalled for over a second in the middle of its pass.
+Each figure is one run's longest stall, on an overloaded machine. The story allows 1.3 to 1.5 s.
+
+| step | longest stall, s | failed |
+| --- | --- | --- |
+| b108e9c6 | 0.82, 0.92, 1.22, 1.31, 1.39, 1.76, 1.80 | 3 of 7 |
+| A move keeps its turn until it has handed over, for at most 10 s after it has caught up, and unless it is held. | 0.99, 1.10, 1.11, 1.12, 1.18, 1.35, 1.39, 1.60 | 3 of 8 |
+| **A slow drive also gets only as many writes at once as take 20 ms.** | 0.83 to 1.26 | 0 of 16 |
+| The same with 10 ms | 0.82, 0.86, 0.99, 1.08 | 0 of 4 |
+
+So the first step alone gained little, and the second was not tried alone. The evacuation takes 52 to 65 s, where it took 50 to 53.
+Only a drive that counts as slow gets the shorter queue, because one that answers any number of writes in 30 ms would be left with a depth of two.
+
+The margin is small, and the stall is still five times that before the order. The three guests whose disks are not tracked stall together for up to 0.9 s, probably while the tracked one's log is settled.

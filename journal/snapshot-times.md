@@ -10,7 +10,7 @@ All figures are of release builds without LTO, on 6 or 12 cores of their own in 
 | Reads cost the same with 200 snapshots | The median was 96 to 113 µs with none, and 104 to 110 µs with 200. | yes |
 | A commit waits for one flush | 2,048 commits took 2,060 flushes without a snapshot, and about 2,260 with one. The others are the layer's, for which none waits. | yes |
 | A guest that writes 300 MB/s at random keeps 0.8 | 0.54 to 0.63 | no |
-| A move takes at most 1.15 times the wire limit | 1.03 at 5 Gbit/s, and 1.25 and 1.38 at 10 Gbit/s | up to about 7 Gbit/s |
+| A move takes at most 1.15 times the wire limit | 1.03 at 5 Gbit/s, 1.14 to 1.54 at 10 Gbit/s, and 1.56 for a host at 25 Gbit/s | only on slower links |
 
 ## First overwrites
 
@@ -31,6 +31,7 @@ Each run is the rate just after a snapshot, over the rate just before it.
 
 What stands in the way is reasoned from the last trace, which was of the third build. A batch is sealed only as it is applied, so its last writes are always saved while the image is idle, and every cycle first waits for the saves that are under way.
 The layer grows with each append, so each of its syncs commits the file system's journal. Saving should be a stage of the pipeline, with applying one batch behind it, and the layer should be allocated ahead.
+Neither has been tried. A guest that cannot spare the time can have its snapshots [taken on the standby](snapshot-schedules.md), and its owner then saves nothing.
 
 ## A move
 
@@ -42,5 +43,27 @@ The disk had 2 GiB of data, and three snapshots with 1.9 GiB of old blocks, of w
 | 10 Gbit/s | 3.33 s | 1.80 s | 3.25 s | 4.32 s | 4.55 s | 4.60 s |
 | 25 Gbit/s | 1.33 s | 1.44 s | 2.59 s | 3.93 s | 4.17 s | 4.21 s |
 
-The layers begin 30 ms after the image ends, and then go at about 740 MB/s whatever the link. They have one connection, and the replica appends one batch of 4 MiB at a time, with a sync after every fourth.
-The image has lanes, and reached 1.5 GB/s on the same drives. It was not measured which of those stages is the limit. In an evacuation the other disks can use the rest of the link, which was not measured either.
+That was the first build. The layers began 30 ms after the image ended, and then went at about 740 MB/s whatever the link. They have one connection, and the replica appends one batch of 4 MiB at a time.
+The image has lanes, and reached 1.5 GB/s on the same drives.
+
+## An evacuation
+
+Both ends turned out to run on the one thread that makes their agent's decisions. So the layers of all a host's disks shared one core for TLS and checksums, and held those decisions up.
+
+    tidewater-bench evacuate lab/workloads/snapshots-host.json --tls --guests vhost --lane-workers --only tidewater --no-machine-limit
+
+That has four idle disks of 512 MiB with two full snapshots each, at 25 Gbit/s. `snapshots-one.json` has one of 1.5 GiB, at 10 Gbit/s. The builds had thin LTO. The benchmark checks the images' bytes, and only that the snapshots have arrived.
+Each figure is one run's time over the wire limit, and only those in one column were timed in turn. Compilers took the same twelve cores at times, and in the columns marked *busy* the agents waited for a core about as long as they computed.
+
+| build | host | host | host, busy | one disk | one disk | one disk, busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| on the thread of decisions | 2.18 | 2.12 | | 1.28 | 1.10 | 2.2 |
+| a thread for each end of a transfer, and two steps queued at each | | 1.77 | 2.48 | | | 1.54 |
+| **and a sync for 128 MiB in place of 16** | | 1.56 | 2.42 | | 1.14 | |
+| and steps of 16 MiB in place of 4 | | | 2.37 | | | |
+
+So a host gains about a sixth from the threads and an eighth from the rarer syncs. One disk gains nothing that these runs can show. Larger steps doubled the agent's memory for no clear gain, and were dropped.
+
+The target is missed by about a third at 25 Gbit/s, and is only just met in the better runs at 10. A sending thread computes for about 0.85 s for each GB, so one connection carries 1.1 to 1.2 GB/s.
+The planner admits about two moves at a time, as if each had lanes. The link was about 85% busy while two or three disks sent, and a third busy in the last 0.6 s, when one sent its layers alone.
+Layers need lanes as the image has, which was not built. Admitting all the disks at once might shorten that tail, and was not tried.

@@ -38,3 +38,23 @@ that has snapshots, and the leader makes it a seed once the new owner has report
 - A record keeps 512 tombstones. A copy that stays away through more deletions than that, and a cold start, brings its snapshots back.
 - A restore forgets later deletions. Such a snapshot is listed again, raises `snapshot_lost`, and must be deleted once more.
 - A copy that a roll call has merely found counts only if it can prove itself, because any host can claim one. At first none counted, and such a copy was then kept for good, for snapshots that no operator could name.
+
+## Under faults
+
+The simulation's `tests/snapshots/reverts.rs` has run 8,000 stories, with 28,000 reverts, 7,500 clones and 7,400 failovers amid a revert. Of those reverts, 11,800 tries were cut short by a crash and 5,100 by a handoff. It found no fault of the product.
+Its clones are reads of a snapshot's extents and blocks, so the filling of the new disk is left to torture.
+
+Torture ran with `--snapshots` on two clusters at a time, one on each kind of registry. The build was unoptimised, and the machine's 32 cores had a load of 50 to 200.
+
+| mix | faults | handoffs | snapshots | images read | reverts | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| usual | 253 | 157 | 304 | 933 | 49 | passed |
+| failovers | 53 | 31 | 65 | 209 | 14 | Five recoveries took over 30 s. One was [a real stall](bugs/power-cut-holds-up-a-standbys-snapshots.md), and the rows from the fourth on have its fix. |
+| rollbacks | 152 | 148 | 209 | 650 | 42 | One recovery took over 30 s. |
+| failovers | 132 | 89 | 147 | 494 | 27 | passed |
+| rollbacks | 152 | 141 | 210 | 701 | 35 | Two recoveries took over 30 s. One move ended after about 31. |
+| usual, with reverted disks that grow | 130 | 73 | 145 | 488 | 32 | passed |
+
+No snapshot read wrongly, no disk was read half reverted, and no write was lost. The other late recoveries came while the load was about 100 or more and `disk show` alone took up to a second, so they are put down to that. No control without snapshots was run to prove it.
+In one of them a promotion outlasted the four seconds after which its standby fences the owner, several times over. Snapshots lengthen a promotion, so that may need a remedy on slow hosts.
+Half of the runs have thus failed, and `--snapshots` stays out of the suite. Only five of the faults filled an agent's file system.

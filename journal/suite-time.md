@@ -76,6 +76,23 @@ Five tests failed. Two did not know the alert `second_writer`. The other three w
   Each torture test now counts as two heavy ones, so at most six run at once, as before the lanes.
 - In `a_guest_that_was_put_on_other_storage_after_its_adoption_does_not_boot_without_that`, the guest booted although its latest writes were on other storage. That wrong answer came from [a libvirt that did not run the hook](bugs/libvirt-misses-the-hook.md).
 
+## Later runs
+
+| commit | result | cause |
+| --- | --- | --- |
+| 71bf5b27 | 1 of 3,876 failed | A list was out of order. |
+| 4a92fea3 | 1 of 3,878 failed | [A race in the product](bugs/kill-after-a-save-costs-its-memory.md#the-same-race-at-a-resumption). |
+| 6271c218 | 1 of 3,879 failed | Probably [a race in a test's set-up](bugs/new-create-waits-for-a-lost-order.md). |
+| b108e9c6 | All passed, in 17:47 from a clean clone with the packages' installation. | |
+| 93bec039 | 2 of 3,950 failed | A handoff gave its destination only a second for a waiting write's ticket, and a repair synced once for each block. |
+| 82b8ade4 | 2 of about 2,400 had failed when it was stopped | [The same story of plain writers](plain-writers.md#handoffs-in-quick-succession). `a_slow_link_gets_zstd` sent 0.48 where it allows 0.45, while 40 GB were being deleted beside it. |
+| b03b17f1 | 1 had failed when it was stopped, after four minutes | [An alert's bad advice](bugs/advice-prefers-a-standby-to-a-serving-owner.md), which torture followed. |
+
+The two causes for 93bec039 are inferred, because a story kept no daemon's log. A failing one now prints their ends. Both flaws are real and are fixed, but only the first was made to fail its story again.
+
+The tests of 93bec039 took 15:31 and 353 CPU minutes, while those two failures were being reproduced beside them. That is 11 minutes of 32 cores, and a clean build takes about 100 CPU minutes more.
+So 15 minutes from a clean clone would need every core to be busy for 94% of the time, while tests that have limits of time need idle cores.
+
 ## What can still fail by chance
 
 The first run in the new queue found [a defect of rollouts](bugs/parted-standbys-stay-excused-after-a-rollout.md) that an idle machine hid.

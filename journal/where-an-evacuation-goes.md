@@ -82,4 +82,29 @@ Three hosts that nothing had been tried on alternated with 229de482, once each. 
 | the longest handoff, ms | 13, 14, 61 | 25, 42, 38 |
 | syncs for each write before the order | 0.14, 0.13, 0.16 | 0.30, 0.30, 0.30 |
 
-The last row is worse, and its cause was not looked for.
+The last row was worse, and [has since been mended](commits-beside-a-copy.md#a-lone-disks-writes-wait-for-their-flush).
+
+Later runs of 93bec039 had 0.16 for both.
+
+## The final runs
+
+These are of 93bec039 with the changes of dfe1e869, one run each, with the registry on the machine's own disk. [crowded-drives](crowded-drives.md) has those changes, and the steps of a handoff.
+
+| | `life-thin` | `life-host` | `life-random` | `host:21` | `host:22` | `host:23` |
+| --- | --- | --- | --- | --- | --- | --- |
+| seconds | 3.99 | 2.70 | 4.01 | 3.79 | 3.58 | 3.96 |
+| over the wire limit; the exact limit | 1.31; 1.20 | 1.30; 1.25 | 1.44; 1.40 | 1.37; 1.27 | 1.29; 1.23 | 1.43; 1.32 |
+| half and all had their turn, s | 2.69, 3.63 | 1.02, 2.27 | 0.02 | 0.51, 3.51 | 1.36, 3.16 | 0.38, 2.09 |
+| were handed over | 3.24, 3.97 | 1.45, 2.67 | 3.98 | 2.26, 3.77 | 1.91, 3.55 | 3.03, 3.94 |
+| the link's use in each quarter, % | 74, 92, 88, 83 | 73, 88, 89, 86 | 92, 89, 71, 60 | 59, 76, 96, 88 | 78, 88, 89, 75 | 71, 92, 92, 50 |
+| sending lanes: computing, without a core | 3.3, 1.5 | 3.0, 1.0 | 2.2, 0.6 | 2.8, 1.4 | 3.0, 1.1 | 2.7, 1.2 |
+| waiting for the drive, their turn, the link | 2.5, 3.7, 2.7 | 1.1, 1.1, 2.8 | 0.9, 0.3, 2.1 | 1.1, 0.7, 2.8 | 1.0, 0.3, 1.8 | 1.5, 0.4, 2.5 |
+| receiving lanes: computing, without a core | 3.6, 1.7 | 2.9, 1.2 | 2.2, 0.8 | 2.7, 1.7 | 2.8, 1.3 | 3.0, 1.5 |
+| waiting for the drive, another thread | 1.7, 5.8 | 2.0, 3.4 | 1.5, 0.2 | 5.6, 1.7 | 2.5, 1.2 | 2.0, 7.0 |
+| handoffs: median, longest, ms | 13, 20 | 12, 22 | 8 | 10, 16 | 13, 39 | 10, 15 |
+| processor time that the machine's host withheld, s | 2.2 | 0.6 | 0.0 | 0.0 | 0.2 | 2.7 |
+
+The middle of each run fills about 90% of the link, and lanes still wait for a core a third of the time that they are ready. The rest is the order's first and last 0.2 s, and three hosts' own dips. `host:21` has one in its second second, with its receiving lanes waiting for the drive, and the cause was not found. `host:23` and `life-random` have tails.
+
+Serving, PostgreSQL and returns ran on this build too, but a fault in the script that printed the rows lost their figures. Only `life-thin`, `life-host` and `life-random` alternated with another build, which was 93bec039, twice each.
+7fea7fea alternated with 2edb547e, whose data path is that of 93bec039. There `life-commits` took 1.10 twice on an undisturbed machine, and its guest kept 0.40 and 0.42. A third pair of `life-thin` lost 32 and 62 s of processor time, and took 3.3 against 7.0.

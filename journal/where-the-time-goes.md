@@ -117,7 +117,7 @@ At rest the fleet was calm. The leader used 2.0 cores and 3.1 GiB, and each foll
 After 175 s, against a limit of 34 s, 122 moves and all 1,582 standbys were left, and the run was stopped. A read from etcd took 64 ms at the median and 875 ms for the slowest 1%.
 
 The agents had opened 1.1 million connections by then, or 112 each. The leader's profile had key exchanges in it, and 10% in `malloc`. The agents' machines spent over 40% of their time searching for free ports, which only a rig with one address for
-2,500 hosts does. So a slow answer still makes more work. Which requests give their connections up was not traced.
+2,500 hosts does. So a slow answer still makes more work. [Slow answers](slow-answers.md) says which requests gave their connections up, and ends that.
 
 ## Found on the way
 

@@ -21,4 +21,8 @@ A destination ignores tickets that come after it has won, since it may have take
 
 ## Cost
 
-The pause of a handoff grows by one connection to the destination, but only if an address has waited within the last minute. If that takes more than a second, the handoff goes on and the write fails.
+The pause of a handoff grows by one connection to the destination, but only if an address has waited within the last minute.
+
+At first the handoff went on if that took more than a second, and the write then failed. `plain_writers_take_turns.py` probably met that on a busy machine, and it did once its agents were stopped at random for up to 1.5 s.
+The source now waits for the answer, within the cutover's own time. If none comes, it takes the next epoch itself, in which the tickets hold, and tries again. While an address waits, an attempt also ends if the destination has not confirmed the writer's place.
+`exports/slow_destination_fails_a_waiting_write.py` shows it.

@@ -11,3 +11,6 @@ Date: 2027-01-09. Found by: independent testing of the checksums. Status: fixed.
 **Test.** `repaired_hole_is_called_damaged.py move` in lab/defects.
 
 **Cost.** None.
+
+**Later.** The story once failed on a busy machine, with the image unrepaired after 10 s. No log was kept. On a quiet one its 512 blocks took 3.3 s, because each was made durable by itself, and the lender's start took 10 ms.
+The twelve blocks of one response now share their syncs, and the story saw them repaired after 1.3 s. That this was the cause of that failure is inferred.

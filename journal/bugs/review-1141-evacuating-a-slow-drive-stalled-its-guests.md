@@ -10,4 +10,8 @@ The tests in `volume/drive_queue/rule.rs` and `volume/image/write_depth.rs`, and
 ## Open again
 
 On 2027-01-09 the story passed on 0f31c232 with a stall of 1.1 s, and failed twice on 17bd8a10, with 1.5 s and 1.3 s. [The log's receipts](erased-end-of-a-log-passes-for-torn.md) add a durable write to each flush, and are the likely cause.
-They end a loss, so they stay. No fix has been tried, and the story is expected to fail.
+They end a loss, so they stay.
+
+## Closed again
+
+On 2027-01-10 the story still failed in three of seven runs. [Two more steps](../slow-source.md#the-last-two-steps) made it pass in sixteen of sixteen. The story is unchanged.

@@ -2,115 +2,33 @@
 
 Each guest prints the number of every file that it has synced, and goes on at a boot from the highest that it finds. So a number is printed
 twice if a synced file is lost, or if two guests write. The hosts are only reset and never lose their caches, because the site lends no power supply."""
-import glob, os, re, shlex, signal, sys
+import glob, os, re, signal, sys
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), 'trials'))
 from common import *
+os.environ.pop('SITE_INTRODUCTION', None)
+from rigs.machines_rig import CGROUPS, HOSTS, LOGS, PATIENCE, SHARED, WEB, attempt, await_, calm, command, domain, init_of, kill, must, plug, reset, shell, site
 
-HOSTS, PATIENCE = ['ash', 'birch', 'cedar'], 90
-site = sp.Popen([os.environ['SITE_BINARY']], stdout=sp.PIPE, text=True)
 signal.signal(signal.SIGTERM, lambda *_: (site.kill(), os._exit(2)))
-INTRODUCTION = [site.stdout.readline() for _ in range(5)]
-OPERATOR = shlex.split(INTRODUCTION[3].split(': ', 1)[1])
-LOGS = os.path.dirname(INTRODUCTION[4].split('"')[1])
-SHARED = os.path.dirname(os.path.dirname(OPERATOR[-1]))
-FIRST_INITS = {host: re.search(r'--target=(\d+)', line)[1] for host, line in zip(HOSTS, INTRODUCTION)}
-NETWORKS = {host: f'/proc/{os.getpid()}/fd/{os.open(f"/proc/{pid}/ns/net", os.O_RDONLY)}' for host, pid in FIRST_INITS.items()}
 
-def cgroup_of(pid):
-    path = re.search(r':(/.*)/boot\d+/payload', open(f'/proc/{pid}/cgroup').read())[1]
-    return next(mount + path for mount in ('/sys/fs/cgroup', '/sys/fs/cgroup/unified', '/sys/fs/cgroup/systemd') if os.path.isdir(mount + path))
-CGROUPS = {host: cgroup_of(pid) for host, pid in FIRST_INITS.items()}
-
-def init_of(host):
-    for members in glob.glob(f'{CGROUPS[host]}/boot*/payload/init.scope/cgroup.procs'):
-        for pid in open(members).read().split():
-            with contextlib.suppress(OSError):
-                if re.search(r'^NSpid:.*\t1$', open(f'/proc/{pid}/status').read(), re.M): return pid
-    raise RuntimeError(f'{host} is not running')
-
-def enter(host, script):
-    return ['nsenter', f'--target={init_of(host)}', *'--mount --uts --ipc --net --pid --root --wd env -i HOME=/root PATH=/usr/sbin:/usr/bin timeout 120 sh -ec'.split(), script]
-def attempt(host, script):
-    done = sp.run(enter(host, script), capture_output=True, text=True)
-    say(f'{host}: `{script[:100]}` exits {done.returncode}', done.stderr.strip()[-300:])
-    return done.returncode == 0
-def shell(host, script):
-    done = sp.run(enter(host, script), capture_output=True, text=True)
-    if done.returncode: raise RuntimeError(f'{host}: {script}: {done.stderr}')
-    return done.stdout.strip()
-def command(line, is_quiet=False, seconds=200):
-    at = OPERATOR.index('host')
-    done = sp.run([*OPERATOR[:at - 2], str(seconds), OPERATOR[at - 1], *line.split(), '--json', *OPERATOR[at + 2:]], capture_output=True, text=True)
-    if not is_quiet: say(f'`{line}` exits {done.returncode}', done.stderr.strip()[-300:] * bool(done.returncode))
-    try: return Answer(done.returncode, json.loads(done.stdout), done.stderr)
-    except ValueError: return Answer(done.returncode, None, done.stderr)
-def must(line):
-    answer = command(line, is_quiet=True)
-    if answer.code: raise RuntimeError(f'{line}: {answer.errors}')
-    return answer.value
-def await_(what, condition):
-    if not (value := eventually(condition, PATIENCE)): raise RuntimeError(f'waited in vain for {what}')
-    return value
-
-def plug(host, is_connected):
-    rules = 'delete table inet trial' if is_connected else '''table inet trial {
-        chain in { type filter hook input priority 0; iifname != lo drop; }
-        chain out { type filter hook output priority 0; oifname != lo drop; }\n}'''
-    say(host, 'is plugged in' if is_connected else 'is cut off')
-    sp.run(['nsenter', f'--net={NETWORKS[host]}', 'nft', '-f', '-'], input=rules, text=True, check=True)
-def reset(host):
-    before = init_of(host)
-    say(host, 'is reset'); sp.run(enter(host, 'systemctl reboot -ff'), capture_output=True)
-    await_(f'{host} to boot', lambda: init_of(host) != before and shell(host, 'systemctl is-active dbus'))
-def calm():
-    for host in HOSTS: await_(f'the services of {host}', lambda: shell(host, 'systemctl reset-failed; systemctl start etcd tidewater-controller tidewater-agent tidewater-libvirt libvirtd; echo up'))
-    await_('the hosts', lambda: all(host['up'] for host in must('host list')))
-def kill(host, unit): attempt(host, f'systemctl kill --kill-whom=main --signal=KILL {unit}')
 def other(*hosts): return draw.choice([host for host in HOSTS if host not in hosts])
 
+def web_is_settled():
+    hosts, shown = WEB.hosts(''), must('vm show web')
+    disks = [must(f'disk show {disk}') for disk in shown['disks']]
+    return (len(hosts) == 1 and WEB.hosts('--all') == hosts and shown['host'] == hosts[0]
+            and all(disk['owner'] == hosts[0] and not disk['moving'] for disk in disks))
 
-class Vm:
-    def __init__(self, name): self.name, self.excused = name, 0
-    def console(self): return open(f'{LOGS}/vm-{self.name}.log', errors='replace').read()
-    def synced(self): return re.findall(r'^synced (vd.) (\d+)\n', self.console(), re.M)
-    def boots(self): return self.console().count('booted\n')
-    def hosts(self, flags='--state-running', among=HOSTS): return [host for host in among if self.name in shell(host, f'virsh list --name {flags}').split()]
-    def home(self): return await_(f'{self.name} to run on one host', lambda: len(hosts := self.hosts('')) == 1 and hosts[0])
-    def definition(self, host): return shell(host, f'virsh dumpxml --inactive {self.name}')
-    def writes(self):
-        count = len(self.synced())
-        return eventually(lambda: len(self.synced()) > count + 6, PATIENCE)
-    def is_settled(self):
-        hosts, shown = self.hosts(''), must(f'vm show {self.name}')
-        disks = [must(f'disk show {disk}') for disk in shown['disks']]
-        return (len(hosts) == 1 and self.hosts('--all') == hosts and shown['host'] == hosts[0]
-                and all(disk['owner'] == hosts[0] and not disk['moving'] for disk in disks))
-    def judge_files(self, promises, was_fenced=False):
-        repeated = [version for version, count in collections.Counter(self.synced()).items() if count > 1]
-        complaints = re.findall(r'^.*(?:FAILED|I/O error|EXT4-fs error|Kernel panic).*$', self.console(), re.M)
-        if was_fenced: self.excused = len(complaints)
-        judge(promises, not repeated and len(complaints) == self.excused, lambda: f'{self.name} synced {repeated[:4]} twice, and says {complaints[self.excused:][:3]}')
-    def boot_anew(self, promises):
-        host, boots = self.home(), self.boots()
-        shell(host, f'virsh destroy {self.name}')
-        is_back = eventually(lambda: attempt(host, f'virsh start {self.name}')) and eventually(lambda: self.boots() > boots, PATIENCE) and self.writes()
-        judge(promises, is_back, f'{self.name} does not boot again on {host}'); self.judge_files(promises)
+def judge_files(vm, promises, was_fenced=False):
+    repeated = [version for version, count in collections.Counter(vm.synced()).items() if count > 1]
+    complaints = re.findall(r'^.*(?:FAILED|I/O error|EXT4-fs error|Kernel panic).*$', vm.console(), re.M)
+    if was_fenced: vm.excused = len(complaints)
+    judge(promises, not repeated and len(complaints) == vm.excused, lambda: f'{vm.name} synced {repeated[:4]} twice, and says {complaints[vm.excused:][:3]}')
 
-WEB = Vm('web')
-TEMPLATE = open(f'{SHARED}/web.xml').read()
-
-def domain(name, host, formats, extra='', verb='define'):
-    "Starts a VM on images of its own, and returns it with their paths."
-    paths, disks = [f'/srv/images/{name}-{index}.{kind}' for index, kind in enumerate(formats)], ''
-    for path, kind, target in zip(paths, formats, 'ab'):
-        shell(host, f'mkfs.ext4 -q -b 4096 {path}.new 64M; qemu-img convert -f raw -O {kind} {path}.new {path}; rm {path}.new')
-        disks += f"<disk type='file' device='disk'><driver name='qemu' type='{kind}'/><source file='{path}'/><target dev='vd{target}' bus='virtio'/>{extra}</disk>"
-    text = re.sub(r'<memoryBacking>.*</memoryBacking>', '', re.sub(r'<disk .*</disk>', disks, TEMPLATE, flags=re.S))
-    open(f'{SHARED}/{name}.xml', 'w').write(text.replace('>web<', f'>{name}<').replace('vm-web', f'vm-{name}'))
-    open(f'{LOGS}/vm-{name}.log', 'w').close()
-    shell(host, f'virsh {verb} {SHARED}/{name}.xml' + f'; virsh start {name}' * (verb == 'define'))
-    vm = Vm(name); await_(f'{name} to write', vm.writes)
-    return vm, paths
+def boot_anew(vm, promises):
+    host, boots = vm.home(), vm.boots()
+    shell(host, f'virsh destroy {vm.name}')
+    is_back = eventually(lambda: attempt(host, f'virsh start {vm.name}')) and eventually(lambda: vm.boots() > boots, PATIENCE) and vm.writes()
+    judge(promises, is_back, f'{vm.name} does not boot again on {host}'); judge_files(vm, promises)
 
 def remove(vm):
     for host in HOSTS: shell(host, f'virsh destroy {vm.name} || true; virsh undefine {vm.name} || true; rm -f /srv/images/{vm.name}-*')
@@ -130,14 +48,14 @@ def migration(_):
             if fault == 'cut': plug(victim, False); time.sleep(draw.uniform(2, 12)); plug(victim, True)
             else: kill(victim, fault)
         order.join(); calm()
-        is_settled = eventually(WEB.is_settled, PATIENCE)
+        is_settled = eventually(web_is_settled, PATIENCE)
         judge(89, is_settled and WEB.boots() == boots, lambda: f'after a move to {target} web is on {WEB.hosts("")}, has booted {WEB.boots() - boots} times: {must("vm show web")}')
         host = WEB.home()
         judge(125, WEB.writes(), lambda: f'web does not write on {host}, and is {shell(host, "virsh domstate web")}')
         judge(125, WEB.definition(host) == before, lambda: f'the definition has changed to {WEB.definition(host)}')
         judge(125, eventually(lambda: bool(WEB.hosts('--autostart', [host])) == has_autostart), f'autostart is no longer {has_autostart} on {host}')
-        WEB.judge_files(89)
-    WEB.boot_anew(89)
+        judge_files(WEB, 89)
+    boot_anew(WEB, 89)
 
 def early_kill(_, is_killed=True):
     "The source's libvirtd is killed as the destination's QEMU starts."
@@ -150,9 +68,9 @@ def early_kill(_, is_killed=True):
     while starts() == before and order.is_alive(): time.sleep(0.003)
     if is_killed: os.kill(daemon, signal.SIGKILL); say('libvirtd is killed on', source)
     order.join(); calm()
-    if not judge(89, eventually(WEB.is_settled, 10), lambda: f'web is on {WEB.hosts("")}: {must("vm show web")}'):
+    if not judge(89, eventually(web_is_settled, 10), lambda: f'web is on {WEB.hosts("")}: {must("vm show web")}'):
         print(f'DEFECT: the move does not end, and on {target} web is', shell(target, 'virsh domstate web --reason'))
-        attempt(target, 'virsh destroy web'); await_('the move to end', WEB.is_settled)
+        attempt(target, 'virsh destroy web'); await_('the move to end', web_is_settled)
 
 def no_early_kill(name):
     "The control of `early_kill`."
@@ -183,7 +101,7 @@ def lost_reply(_):
     shell(target, 'systemctl kill --kill-whom=main --signal=CONT libvirtd'); has_run = eventually(lambda: state(target) == 'running', 15)
     shell(source, f'kill -KILL {ssh}'); await_('the source to go on', lambda: state(source) != 'paused')
     judge_if(has_run, 220, eventually(lambda: len(WEB.hosts()) == 1, 10), 'the guest runs on both hosts')
-    judge(89, eventually(WEB.is_settled, PATIENCE) and WEB.writes(), lambda: f'web is on {WEB.hosts("")}: {must("vm show web")}')
+    judge(89, eventually(web_is_settled, PATIENCE) and WEB.writes(), lambda: f'web is on {WEB.hosts("")}: {must("vm show web")}')
 
 def second_start(_):
     host, boots = WEB.home(), WEB.boots()
@@ -200,7 +118,7 @@ def second_start(_):
     await_('the restore', lambda: WEB.hosts() or attempt(host, 'virsh start web'))
     shell(host, 'systemctl stop tidewater-libvirt'); is_refused('running without its service'); calm()
     plug(host, False); is_refused('just cut off'); time.sleep(10); is_refused('cut off'); plug(host, True); calm()
-    judge(122, WEB.writes() and WEB.boots() == boots, 'the refused starts have disturbed web'); WEB.judge_files((89, 122))
+    judge(122, WEB.writes() and WEB.boots() == boots, 'the refused starts have disturbed web'); judge_files(WEB, (89, 122))
 
 def saved_memory(_):
     host, boots, file = WEB.home(), WEB.boots(), '/var/lib/libvirt/qemu/save/trial'
@@ -215,7 +133,7 @@ def saved_memory(_):
     shell(host, 'virsh destroy web'); upset(); is_refused('twice')
     start(); shell(host, f'virsh save web {file}'); start()
     shell(host, 'virsh destroy web'); upset(); is_refused('over a later boot')
-    start(); shell(host, f'rm {file} {file}.cut'); WEB.judge_files(132)
+    start(); shell(host, f'rm {file} {file}.cut'); judge_files(WEB, 132)
 
 def failover(_):
     host, boots = WEB.home(), WEB.boots()
@@ -232,19 +150,19 @@ def failover(_):
     calm()
     judge(123, eventually(lambda: not WEB.hosts('--all', [host]), PATIENCE), f'{host} keeps the old domain')
     judge((89, 123), WEB.writes() and WEB.boots() == boots + 1, lambda: f'web has booted {WEB.boots() - boots} times')
-    WEB.judge_files((89, 123), was_fenced=not is_reset); WEB.boot_anew(89)
+    judge_files(WEB, (89, 123), was_fenced=not is_reset); boot_anew(WEB, 89)
     must('standby remove web')
 
 def stranger(name):
     host = WEB.home()
     vm, _ = domain(name, host, ['qcow2']); before = vm.definition(host)
     command(f'evacuate --host {host}')
-    await_('web to leave', lambda: WEB.home() != host and WEB.is_settled())
+    await_('web to leave', lambda: WEB.home() != host and web_is_settled())
     judge(124, command(f'host wait {host} --safe', seconds=8).code != 0, f'{host} is called safe while {name} runs')
     judge(124, vm.hosts('--all') == [host] and vm.definition(host) == before and vm.writes() and vm.boots() == 1, f'{name} was not left alone')
     remove(vm)
     judge(30, command(f'host wait {host} --safe', seconds=60).code == 0, f'{host} is never safe')
-    must(f'host uncordon {host}'); WEB.judge_files(89)
+    must(f'host uncordon {host}'); judge_files(WEB, 89)
 
 def adoption(name):
     host = draw.choice(HOSTS)
@@ -257,10 +175,10 @@ def adoption(name):
         else: time.sleep(draw.random() * 2)
         if fault != 'guest': kill(host, fault)
         await_('libvirt', lambda: vm.hosts('', [host]))
-        vm.boot_anew(90); calm()
+        boot_anew(vm, 90); calm()
     eventually(lambda: switched() == 2 or command(f'vm adopt {name} --host {host} --wait').code == 0, PATIENCE)
     judge(90, switched() == 2, lambda: f'the adoption does not end: {command(f"vm show {name}").value}')
-    vm.boot_anew(90)
+    boot_anew(vm, 90)
     judge(126, attempt(host, 'ls ' + ' '.join(paths)), 'an original is gone')
     # The domain is put back on its originals, which are out of date.
     def digest(): return [shell(host, f'sha256sum <{copy["path"]}') for target in 'ab' for copy in must(f'disk show {name}-vd{target}')['copies']]

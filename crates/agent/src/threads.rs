@@ -25,9 +25,9 @@ pub(crate) static SEND: ThreadPool = ThreadPool::new("send", 8, 12);
 /// Receives streams from owners. These threads sync standbys' journals themselves, so there are more.
 /// A stream that decompresses uses four helpers.
 pub(crate) static RECEIVE: ThreadPool = ThreadPool::new("receive", 16, 8);
-/// Sends a standby's data to an owner that is being rebuilt from it, and a template's to a new disk.
+/// Sends a standby's data to an owner that is being rebuilt from it, a template's to a new disk, and snapshots to replicas.
 pub(crate) static LEND: ThreadPool = ThreadPool::new("lend", 8, 8);
-/// Copies the first contents of new disks. Each has up to eight reads and one write under way.
+/// Copies the first contents of new disks, each with up to eight reads and one write under way. It also receives snapshots.
 pub(crate) static FILL: ThreadPool = ThreadPool::new("fill", 4, 12);
 /// Reads and sends for the lanes of fast streams. One stream can have all of a drive's threads.
 pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 32, 1);

@@ -6,10 +6,13 @@
 //!
 //! When a controller is slow or unhealthy, its try is left running and the next controller is asked
 //! as well. The first final response counts. A slow registry therefore delays a request, but does
-//! not make every try time out. This is safe because every request may be repeated.
+//! not make every try time out. This is safe because every request may be repeated. A host's request goes to no other
+//! controller while it has [signs of life](crate::signs_of_life).
 
 use std::error::Error;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +26,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::agent::RegistryMark;
+use crate::signs_of_life::{Signs, WAIT_HEADER};
 use crate::wire::{
     self, ClientError, FIRST_MARK_HEADER, NO_RETRY_HEADER, Problem, ProblemKind, REQUEST_ID_HEADER,
     RETRY_HEADER,
@@ -34,7 +38,9 @@ const HEAD_START: Duration = Duration::from_secs(1);
 /// A guest may be waiting for a compare-and-swap. Its controller is sent a health check after half of this time, and
 /// the next one is asked too if that goes unanswered for this long. A slow registry does not set that off.
 const SWAP_HEALTH_TIMEOUT: Duration = Duration::from_millis(300);
-/// How long one try may take under [`RetryPolicy::Brief`].
+/// A large fleet's controller gives signs of life instead, and may be silent for as long as that check would take.
+const SWAP_SILENCE_MAX: Duration = Duration::from_millis(450);
+/// How long one try may be silent under [`RetryPolicy::Brief`].
 const BRIEF_TIMEOUT: Duration = Duration::from_millis(2500);
 /// In a large fleet, the times of a brief try grow to this many times the last answers', and to at most the next factor.
 /// That still lets a host leave a controller that has hung before it is taken to be down.
@@ -99,6 +105,8 @@ pub(crate) struct Controllers {
     /// By how much the times of a brief try are multiplied, if that is more than one. It is `None` once a receipt has said
     /// that the fleet is small.
     patience: Mutex<Option<f64>>,
+    /// Whether a receipt has said that the fleet is large.
+    is_fleet_large: AtomicBool,
     /// This is [`REPEAT_AFTER`], except in tests.
     repeat_after: Duration,
 }
@@ -149,6 +157,7 @@ impl Controllers {
             home: Mutex::default(),
             last_slow_swap: Mutex::default(),
             patience: Mutex::new(Some(0.0)),
+            is_fleet_large: AtomicBool::new(false),
             repeat_after: REPEAT_AFTER,
         }
     }
@@ -175,7 +184,10 @@ impl Controllers {
                 continue;
             }
             let probe = self.http().get(format!("{}/healthz", self.urls[home]));
-            if exchange(probe.timeout(HEAD_START)).await.is_ok() {
+            if exchange(probe.timeout(HEAD_START), &Signs::default())
+                .await
+                .is_ok()
+            {
                 self.preferred.send_replace(home);
             }
         }
@@ -184,6 +196,7 @@ impl Controllers {
     /// Notes that a report has taken this `time`, and what its receipt has said. Every controller waits for one leader, so
     /// asking another while it is slow would only add a connection, a copy of the report and a request for orders.
     pub(crate) fn note_answer(&self, time: Duration, is_fleet_large: Option<bool>) {
+        is_fleet_large.inspect(|it| self.is_fleet_large.store(*it, Relaxed));
         let patience = &mut *self.patience.lock();
         let wanted = (PATIENCE_PER_SECOND * time.as_secs_f64()).min(PATIENCE_MAX);
         *patience = match is_fleet_large.unwrap_or(patience.is_some()) {
@@ -220,6 +233,9 @@ impl Controllers {
             let mut request = fill(self.http().request(method.clone(), format!("{url}{path}")));
             if let Some(id) = id {
                 request = request.header(REQUEST_ID_HEADER, id.to_string());
+            }
+            if matches!(policy, RetryPolicy::Brief | RetryPolicy::Swap) {
+                request = request.header(WAIT_HEADER, "1");
             }
             if is_retry {
                 request.header(RETRY_HEADER, "1")
@@ -302,6 +318,7 @@ impl Controllers {
     ) -> Result<Result<Bytes, ClientError>, NoFinalResponse> {
         let first = *self.preferred.borrow();
         let mut untried = (0..self.urls.len()).map(|step| (first + step) % self.urls.len());
+        let signs = &Signs::default();
         let mut attempts = FuturesUnordered::new();
         let mut reasons = Vec::new();
         let (mut was_answered, mut is_unknowable) = (false, false);
@@ -316,7 +333,7 @@ impl Controllers {
                 overlapped |= !attempts.is_empty();
                 let is_retry = *may_have_arrived || overlapped;
                 let request = build(&self.urls[index], is_retry);
-                let attempt = self.attempt(policy, index, request, first_mark);
+                let attempt = self.attempt(policy, index, request, first_mark, signs);
                 attempts.push(async move { (index, is_retry, attempt.await) });
             }
             let (index, is_retry, outcome) = tokio::select! {
@@ -328,7 +345,7 @@ impl Controllers {
                         return Err(NoFinalResponse { reasons, was_answered, is_rejected_by_all, is_unknowable });
                     }
                 },
-                () = self.until_next_try(policy, newest) => continue,
+                () = self.until_next_try(policy, newest, signs) => continue,
                 () = sleep(repeat_after), if policy == RetryPolicy::WaitForLeader => {
                     repeat_after = repeat_after.saturating_mul(2);
                     repeated = Some(latest);
@@ -373,13 +390,18 @@ impl Controllers {
     }
 
     /// Returns when it is time to ask another controller as well as controller `index`.
-    async fn until_next_try(&self, policy: RetryPolicy, index: Option<usize>) {
+    async fn until_next_try(&self, policy: RetryPolicy, index: Option<usize>, signs: &Signs) {
         match (policy, index) {
+            (RetryPolicy::Swap, Some(_)) if self.is_fleet_large.load(Relaxed) => {
+                signs.until_silent_for(SWAP_SILENCE_MAX).await;
+            }
             (RetryPolicy::Swap, Some(index)) if self.urls.len() > 1 => {
                 let unhealthy = self.until_unhealthy(index, SWAP_HEALTH_TIMEOUT);
                 timeout(HEAD_START, unhealthy).await.ok();
             }
-            (RetryPolicy::Brief, Some(_)) => sleep(self.stretched(HEAD_START)).await,
+            (RetryPolicy::Brief, Some(_)) => {
+                signs.until_silent_for(self.stretched(HEAD_START)).await
+            }
             (RetryPolicy::Swap, Some(_)) => sleep(HEAD_START).await,
             (RetryPolicy::WaitForLeader, Some(index)) => {
                 self.until_unhealthy(index, HEAD_START).await
@@ -405,7 +427,7 @@ impl Controllers {
     }
 
     /// Returns when a try on controller `index` under [`RetryPolicy::Swap`] is to be abandoned.
-    async fn until_swap_is_overdue(&self, index: usize) {
+    async fn until_swap_is_overdue(&self, index: usize, signs: &Signs) {
         let recent = (*self.last_slow_swap.lock()).filter(|(at, _)| at.elapsed() < SWAP_MEMORY);
         let limit = recent.map_or(BRIEF_TIMEOUT, |(_, last)| (last * 2).min(SWAP_TIMEOUT_MAX));
         let extended = async {
@@ -415,7 +437,7 @@ impl Controllers {
                     .ok();
             }
         };
-        tokio::join!(sleep(BRIEF_TIMEOUT), extended);
+        tokio::join!(signs.until_silent_for(BRIEF_TIMEOUT), extended);
         *self.last_slow_swap.lock() = Some((Instant::now(), limit));
     }
 
@@ -426,6 +448,7 @@ impl Controllers {
         index: usize,
         mut request: RequestBuilder,
         first_mark: Option<&FirstMark>,
+        signs: &Signs,
     ) -> Result<Bytes, TryFailure> {
         let send = async {
             if let Some(first_mark) = first_mark
@@ -433,7 +456,7 @@ impl Controllers {
             {
                 request = request.header(FIRST_MARK_HEADER, mark);
             }
-            exchange(request).await
+            exchange(request, signs).await
         };
         let mut preferred = self.preferred.subscribe();
         // Brief tries notice when the preferred controller falls silent, but nothing else watches another.
@@ -441,11 +464,11 @@ impl Controllers {
         let gave_up = async {
             match policy {
                 RetryPolicy::Brief => {
-                    sleep(self.stretched(BRIEF_TIMEOUT)).await;
+                    signs.until_silent_for(self.stretched(BRIEF_TIMEOUT)).await;
                     self.preferred.send_modify(|_| ());
                 }
                 RetryPolicy::Swap => {
-                    self.until_swap_is_overdue(index).await;
+                    self.until_swap_is_overdue(index, signs).await;
                     self.preferred.send_modify(|_| ());
                 }
                 RetryPolicy::Poll | RetryPolicy::LongPoll => tokio::select! {
@@ -474,7 +497,7 @@ impl Controllers {
             return Ok(known.clone());
         }
         let url = format!("{}/v1/registry/mark", self.urls[index]);
-        let mark = match exchange(self.http().get(url)).await {
+        let mark = match exchange(self.http().get(url), &Signs::default()).await {
             Ok(body) => {
                 let mark: RegistryMark = serde_json::from_slice(&body).map_err(|error| {
                     TryFailure::NoResponse(format!("it answered unlike a controller ({error})"))
@@ -491,11 +514,13 @@ impl Controllers {
 }
 
 /// Sends one request and reads its response.
-async fn exchange(request: RequestBuilder) -> Result<Bytes, TryFailure> {
+async fn exchange(request: RequestBuilder, signs: &Signs) -> Result<Bytes, TryFailure> {
     let response = request.send().await.map_err(|error| classify(&error))?;
-    let status = response.status();
     let is_unknowable = response.headers().contains_key(NO_RETRY_HEADER);
-    let body = response.bytes().await.map_err(|error| classify(&error))?;
+    let (status, body) = signs
+        .read(response)
+        .await
+        .map_err(|error| classify(&error))?;
     if status.is_success() {
         return Ok(body);
     }
@@ -588,7 +613,9 @@ mod tests {
         let controllers = Controllers::new(&addresses, &Security::insecure());
         let began = Instant::now();
 
-        controllers.until_next_try(RetryPolicy::Swap, Some(0)).await;
+        controllers
+            .until_next_try(RetryPolicy::Swap, Some(0), &Signs::default())
+            .await;
 
         assert!(began.elapsed() < HEAD_START / 2);
     }
@@ -600,7 +627,7 @@ mod tests {
         let head_start = async || {
             let began = Instant::now();
             controllers
-                .until_next_try(RetryPolicy::Brief, Some(0))
+                .until_next_try(RetryPolicy::Brief, Some(0), &Signs::default())
                 .await;
             began.elapsed().as_secs()
         };

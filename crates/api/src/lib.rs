@@ -17,6 +17,7 @@ mod operator;
 pub mod pulse;
 pub mod reporting;
 mod resolver;
+pub mod signs_of_life;
 pub mod suspension;
 pub mod units;
 pub mod window;

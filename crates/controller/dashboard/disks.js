@@ -32,7 +32,7 @@ export function guestsOf(disk) {
 
 export function diskState(disk) {
   const state = disk.filling ? badge("filling", "accent") : !disk.serving ? badge("not serving", "bad") : disk.moving ? badge("moving", "accent") : badge("serving");
-  return [state, disk.waiting && badge("waiting", "bad"), disk.copies.some((copy) => copy.problem) && badge("has a problem", "bad")];
+  return [state, disk.reverting_to && badge("reverting", "accent"), disk.waiting && badge("waiting", "bad"), disk.copies.some((copy) => copy.problem) && badge("has a problem", "bad")];
 }
 
 export const whyUnserved = ({ waiting, unserved }) =>

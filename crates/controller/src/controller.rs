@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -79,6 +80,10 @@ pub(crate) struct Controller {
     /// The checks of [`Controller::catch_up_together`].
     pub catch_ups: SharedCheck<ApiResult<()>>,
     pub state: LiveState,
+    /// The runtime of everything that is in none of the [`lanes`](crate::lanes).
+    pub runtime: tokio::runtime::Handle,
+    /// What [`Controller::is_fleet_large`] returns. The registry watch sets it.
+    pub has_large_fleet: AtomicBool,
     /// The revision of the registry that the catalog has reached. It is `None` before the first
     /// load, and from when the store has started cold until the catalog has been loaded again.
     pub cached_revision: watch::Sender<Option<Revision>>,
@@ -90,6 +95,9 @@ pub(crate) struct Controller {
     /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
     pub followers: Followers,
+    /// The addresses of the other followers, as the last leader has listed them.
+    pub fellows: Mutex<Vec<String>>,
+    pub warm_start: crate::warm_start::WarmStart,
     /// The last agent of a version that is no longer supported to have called, and when it did.
     pub old_caller: Mutex<Option<(String, Instant)>>,
     pub stranded_hosts: StrandedHosts,
@@ -134,7 +142,7 @@ pub(crate) enum Leader {
 }
 
 /// Who sent a request, and how the request is recognised if it arrives again.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Caller {
     /// The name that is logged with each change that the caller makes.
     pub name: String,
@@ -152,6 +160,8 @@ pub(crate) struct Caller {
     pub decided_at: Arc<OnceLock<RegistryMark>>,
     /// Set once this attempt has stored a result under the request's id, or has found one.
     pub has_result: Arc<OnceLock<()>>,
+    /// Set if this attempt's error says what has become of its change, and so holds whatever earlier ones did.
+    pub has_failed_for_good: Arc<OnceLock<()>>,
     /// Set once this attempt has found that the result may have been lost, as every later one would.
     pub has_lost_result: Arc<OnceLock<()>>,
     /// The certificate that the request was made with. There is none without TLS.
@@ -163,12 +173,21 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    /// One of the leader's own loops.
+    pub(crate) fn named(name: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            ..Self::default()
+        }
+    }
+
     /// The same caller with no request id, for steps that are harmless to repeat and so need no
     /// stored result.
     pub(crate) fn without_request(&self) -> Self {
         Self {
             request: None,
             has_result: Arc::default(),
+            has_failed_for_good: Arc::default(),
             has_lost_result: Arc::default(),
             ..self.clone()
         }
@@ -254,6 +273,8 @@ impl Controller {
             catch_ups: SharedCheck::new(),
             rebalancing: tokio::sync::Mutex::default(),
             state: LiveState::new(state),
+            runtime: tokio::runtime::Handle::current(),
+            has_large_fleet: AtomicBool::new(false),
             config,
             security,
             address,
@@ -264,6 +285,8 @@ impl Controller {
             postdated: Default::default(),
             leader: watch::Sender::new(Leader::Unknown),
             followers: Followers::default(),
+            fellows: Mutex::default(),
+            warm_start: Default::default(),
             old_caller: Mutex::default(),
             stranded_hosts: StrandedHosts::default(),
             incompatible: watch::Sender::new(None),
@@ -339,7 +362,7 @@ impl Controller {
         look: impl FnOnce(&Cluster) -> ApiResult<T>,
     ) -> ApiResult<T> {
         self.catch_up().await?;
-        self.read(look)
+        self.scan(look)
     }
 
     /// Like [`Controller::read`], but first makes the statistics of ended moves final in the

@@ -11,7 +11,7 @@ use tidewater_ownership::HostName;
 use tidewater_version::Version;
 use tokio::time::Instant;
 
-/// Carries the address of the follower that asks for `/healthz`.
+/// Carries the address of the follower that asks for `/healthz`. The response has it once for each follower.
 pub(crate) const FOLLOWER_HEADER: &str = "tidewater-follower";
 
 /// A follower that has been silent for this long is forgotten, as a host is found to be down.

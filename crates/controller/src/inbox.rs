@@ -17,6 +17,10 @@ const WAITING_MAX: usize = 32_768;
 #[derive(Debug, Default)]
 pub(crate) struct Inbox {
     pub waiting: Mutex<Vec<WaitingReport>>,
+    /// Held while reports are applied, so that they keep their order and their writers do not take turns.
+    pub applying: Mutex<()>,
+    /// Whether a large fleet's reports have waited so long that a host's silence may be the leader's own fault.
+    pub is_behind: std::sync::atomic::AtomicBool,
     /// Wakes the ingest task.
     pub arrived: Notify,
     pub applicants: Mutex<Vec<Applicant>>,
@@ -38,7 +42,8 @@ pub(crate) struct Applicant {
 pub(crate) struct WaitingReport {
     pub host: HostName,
     pub report: Heartbeat,
-    pub reply: oneshot::Sender<IngestResult>,
+    /// An [early report](crate::warm_start) has none.
+    pub reply: Option<oneshot::Sender<IngestResult>>,
 }
 
 /// What the ingest task did with a report.
@@ -57,7 +62,26 @@ impl Inbox {
         host: &HostName,
         report: Heartbeat,
     ) -> ApiResult<IngestResult> {
-        let ((reply, result), host) = (oneshot::channel(), host.clone());
+        let (reply, result) = oneshot::channel();
+        self.add(host.clone(), report, Some(reply))?;
+        result.await.map_err(stopping)
+    }
+
+    /// Queues an [early report](crate::warm_start), without what could date it.
+    pub(crate) fn submit_early(&self, host: HostName, report: Report) -> ApiResult<()> {
+        let undated = Report {
+            echo: None,
+            ..report
+        };
+        self.add(host, Heartbeat::Report(Box::new(undated)), None)
+    }
+
+    fn add(
+        &self,
+        host: HostName,
+        report: Heartbeat,
+        reply: Option<oneshot::Sender<IngestResult>>,
+    ) -> ApiResult<()> {
         enqueue(
             &self.waiting,
             WaitingReport {
@@ -67,7 +91,7 @@ impl Inbox {
             },
         )?;
         self.arrived.notify_one();
-        result.await.map_err(stopping)
+        Ok(())
     }
 
     /// Has the registry brought up to date with `report`, and then gives that back.

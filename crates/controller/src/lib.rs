@@ -12,7 +12,7 @@
 //!
 //! - `live_state` keeps the state, and gives each reader a view of it. `controller` commits decisions.
 //! - `store` reads and writes the registry.
-//! - `http` acts on request.
+//! - `http` acts on request. What every host asks for runs on the threads of the `lanes`.
 //! - `tasks` has the background loops. Those of the `reconciler` and of each `rollout` have folders of their own.
 
 mod agenda;
@@ -23,6 +23,7 @@ mod followers;
 mod host_tasks;
 mod http;
 mod inbox;
+mod lanes;
 mod libvirt;
 mod live_state;
 mod order_watchers;
@@ -38,6 +39,7 @@ mod signals;
 mod store;
 mod tasks;
 mod verifications;
+mod warm_start;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -120,9 +122,11 @@ pub async fn run_on(
         address,
         Store { registry },
     ));
-    // The server is a task of its own, so that it accepts connections during a long round of planning.
     let mut server = JoinSet::new();
-    server.spawn(http::serve(listener, controller.clone()));
+    server.spawn_on(
+        http::serve(listener, controller.clone()),
+        lanes::Lane::Reports.runtime(),
+    );
     tokio::select! {
         () = tasks::run(&controller) => {}
         why = controller.until_incompatible() => return Err(why.into()),

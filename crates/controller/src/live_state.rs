@@ -15,12 +15,13 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidewater_cluster::State;
 use tidewater_cluster::turns::ITEMS_PER_TURN;
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::Notify;
 
 /// How long a writer with many changes keeps readers waiting.
-const READERS_WAIT: Duration = Duration::from_micros(300);
-/// How long it keeps other writers waiting. Each change of turns costs two wake-ups. If it gave way after each change, a
-/// busy leader would apply only as many reports as transactions of the registry.
-const WRITERS_WAIT: Duration = Duration::from_millis(1);
+const READERS_WAIT: Duration = Duration::from_millis(1);
+/// How long it keeps other writers waiting. Each change of turns costs two wake-ups, which take about a millisecond on
+/// busy cores. With turns that short, a leader with a backlog applied reports for only 40% of the time.
+const WRITERS_WAIT: Duration = Duration::from_millis(12);
 
 /// See the module's documentation.
 #[derive(Debug)]
@@ -33,7 +34,14 @@ pub(crate) struct LiveState {
 enum Shelf {
     Full(Arc<State>),
     /// A writer has the state, and will put a view here for those who have come meanwhile.
-    Empty(Arc<OnceLock<Arc<State>>>),
+    Empty(Arc<Request>),
+}
+
+#[derive(Debug, Default)]
+struct Request {
+    view: OnceLock<Arc<State>>,
+    /// Wakes the tasks among those who wait.
+    served: Notify,
 }
 
 /// The right to change the state. Whoever is woken meanwhile gets a view that has the change.
@@ -58,7 +66,23 @@ impl LiveState {
         let shelf = self.shelf.read().clone();
         match shelf {
             Shelf::Full(view) => view,
-            Shelf::Empty(request) => Arc::clone(request.wait()),
+            Shelf::Empty(request) => Arc::clone(request.view.wait()),
+        }
+    }
+
+    /// Like [`LiveState::view`], but leaves the thread to other tasks while a writer is at work. A busy leader nearly
+    /// always has one, so whatever each host causes must read in this way.
+    pub(crate) async fn next_view(&self) -> Arc<State> {
+        let shelf = self.shelf.read().clone();
+        match shelf {
+            Shelf::Full(view) => view,
+            Shelf::Empty(request) => {
+                let served = request.served.notified();
+                if request.view.get().is_none() {
+                    served.await;
+                }
+                Arc::clone(request.view.wait())
+            }
         }
     }
 
@@ -95,6 +119,13 @@ impl Writer<'_> {
         }
     }
 
+    /// Does `work`, which changes nothing here. Other writers wait for it, and readers do not.
+    pub(crate) fn leave_to_readers(&mut self, work: impl FnOnce(&State)) {
+        self.put_back();
+        work(&self.live.view());
+        self.state = self.live.take();
+    }
+
     fn put_back(&mut self) {
         let Some(state) = self.state.take() else {
             return;
@@ -102,7 +133,8 @@ impl Writer<'_> {
         let full = Shelf::Full(Arc::clone(&state));
         let former = std::mem::replace(&mut *self.live.shelf.write(), full);
         if let Shelf::Empty(request) = former {
-            request.get_or_init(|| state);
+            request.view.get_or_init(|| state);
+            request.served.notify_waiters();
         }
     }
 }
@@ -160,6 +192,19 @@ mod tests {
 
         assert!(before.catalog.names.is_empty());
         assert_eq!(state.view().catalog.names.len(), 1);
+    }
+
+    #[test]
+    fn a_task_that_finds_a_writer_at_work_keeps_no_thread_and_gets_its_change() {
+        use futures_util::FutureExt;
+        let state = LiveState::new(State::new(false, None, None, Default::default()));
+        let (mut writer, mut view) = (state.write(), state.next_view().boxed());
+
+        assert!((&mut view).now_or_never().is_none());
+        writer.leading = true;
+        drop(writer);
+
+        assert!(view.now_or_never().is_some_and(|it| it.leading));
     }
 
     #[test]

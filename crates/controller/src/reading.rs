@@ -1,11 +1,23 @@
 //! The ways to read a controller's state, and to make sure that it is current.
 
-use tidewater_cluster::store::{Entry, Generation, HEAD, NameEntry};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidewater_cluster::store::{Catalog, Entry, Generation, HEAD, NameEntry};
 use tidewater_cluster::{ApiResult, Cluster};
 use tidewater_ownership::{DiskName, DiskRecord};
 
 use crate::controller::Controller;
+use crate::lanes;
 use crate::live_state::lengthy;
+
+/// In a larger fleet, hosts whose standbys keep up report once a second, and not two or four times. That adds up to
+/// three quarters of a second to the lag that is shown (`journal/small-reports.md`). They also wait for late answers.
+const SMALL_FLEET_HOSTS_MAX: usize = 500;
+
+pub(crate) fn is_fleet_large(catalog: &Catalog) -> bool {
+    catalog.hosts.len() > SMALL_FLEET_HOSTS_MAX
+}
 
 impl Controller {
     /// Calls `look` with the cluster as this controller knows it now. The
@@ -19,10 +31,17 @@ impl Controller {
         self.read(|it| lengthy(it.catalog.hosts.len() + it.catalog.disks.len(), || look(it)))
     }
 
+    /// Like [`is_fleet_large`], for a caller that needs no view.
+    pub(crate) fn is_fleet_large(&self) -> bool {
+        self.has_large_fleet.load(Relaxed)
+    }
+
     /// Like [`Controller::catch_up`], but all who call during one check share the next. After an
     /// election, every host asks for its orders at once.
-    pub(crate) async fn catch_up_together(&self) -> ApiResult<()> {
-        self.catch_ups.share(self.catch_up()).await
+    pub(crate) async fn catch_up_together(self: &Arc<Self>) -> ApiResult<()> {
+        let this = Arc::clone(self);
+        let check = lanes::run_on(&self.runtime, async move { this.catch_up().await });
+        self.catch_ups.share(check).await
     }
 
     /// Like [`Controller::catch_up`], for a caller that reads only the disk `name`. If the catalog

@@ -8,9 +8,11 @@ use std::time::Duration;
 use tidewater_api::wire::http_client_with;
 use tidewater_transport::Security;
 
+use crate::lanes::Lane;
+
 /// One task serves each connection at each end, so several spread the work over cores. The number is a
-/// judgement.
-const CONNECTIONS: usize = 4;
+/// judgement. The main runtime has the first to itself, and each [`Lane`] has two.
+const CONNECTIONS: usize = 5;
 /// How often each end asks the other for a sign of life.
 pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection is replaced once a ping has had no answer for this long. After a partition, TCP alone
@@ -39,6 +41,10 @@ impl Relay {
 
     /// The client for the next request.
     pub(crate) fn client(&self) -> &reqwest::Client {
-        &self.0[fastrand::usize(..CONNECTIONS)]
+        &self.0[match Lane::current() {
+            None => 0,
+            Some(Lane::Reports) => fastrand::usize(1..3),
+            Some(Lane::Bulk) => fastrand::usize(3..CONNECTIONS),
+        }]
     }
 }

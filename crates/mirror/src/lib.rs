@@ -52,7 +52,7 @@ pub use sender::error::{CommandError, Error};
 pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
 pub use sender::move_queue::{MoveQueue, Place};
 pub use sender::planner::{
-    BUSY_BYTES_PER_SECOND, IdleState, Item, LATE_AFTER, Lateness, Outbound, SendAllowance,
+    IdleState, Item, LATE_AFTER, Lateness, Outbound, SATURATED_BYTES_PER_SECOND, SendAllowance,
     Settlement,
 };
 pub use sender::reader::Reader;

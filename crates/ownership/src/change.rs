@@ -310,6 +310,8 @@ pub enum Change {
     Snapshot(crate::SnapshotChange),
     /// Takes the disk back to a snapshot.
     Revert(RevertChange),
+    /// Clears [`crate::DiskRecord::rewind_to`].
+    EndRewind,
 }
 
 impl Change {

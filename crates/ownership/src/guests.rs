@@ -158,6 +158,18 @@ impl Guest {
         self.last_stop = Some(LastStop::Passed(position));
     }
 
+    /// Whether its guest was last seen to stop.
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.last_stop, Some(LastStop::At(_)))
+    }
+
+    /// Notes that its guest may have run on from that stop, unseen.
+    pub fn doubt_stop(&mut self) {
+        if let Some(LastStop::At(position)) = self.last_stop {
+            self.pass(position);
+        }
+    }
+
     /// Notes that its guest is no longer being served, as after a reset of its device.
     pub fn halt(&mut self) {
         self.is_served = false;

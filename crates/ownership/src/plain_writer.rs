@@ -228,11 +228,20 @@ impl PlainWriter {
         (self.waiters.iter()).any(|it| (it.address, it.ticket) == (address, ticket))
     }
 
+    fn recent_waiters(&self, now: Instant) -> impl Iterator<Item = &Waiter> {
+        (self.waiters.iter()).filter(move |it| now < it.asked_at + WAITER_SILENCE_MAX)
+    }
+
+    /// Whether an address may be waiting to write.
+    pub fn has_waiters(&self, now: Instant) -> bool {
+        self.recent_waiters(now).next().is_some()
+    }
+
     /// Notes that the gate has closed for good in `period`. Returns what the handoff's destination needs, if anything.
     pub fn end(&mut self, period: PlainPeriod, now: Instant) -> Option<Tickets> {
         self.enter(period);
         self.has_ended = true;
-        let recent = (self.waiters.iter()).filter(|it| now < it.asked_at + WAITER_SILENCE_MAX);
+        let recent = self.recent_waiters(now);
         let valid: Vec<_> = recent.map(|it| (it.address, it.ticket)).collect();
         (!valid.is_empty()).then_some(Tickets {
             ended: period,

@@ -18,9 +18,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{CopyId, SnapshotId, SnapshotName};
-use crate::record::{DiskRecord, UnixSeconds};
+use crate::record::{CopyLocation, DiskRecord, Origin, Role, UnixSeconds};
 use crate::refusal::{Refusal, require};
 use crate::roll_call::RecordMark;
+use crate::snapshot_schedule::SnapshotSchedule;
 
 /// The most snapshots that can be taken of one disk.
 pub const SNAPSHOTS_MAX: usize = 256;
@@ -32,7 +33,7 @@ const LISTED_MAX: usize = 2 * SNAPSHOTS_MAX;
 pub struct Snapshot {
     /// Tells this snapshot from others that have had its name. The disks that were taken together share it.
     pub id: SnapshotId,
-    /// The name that the operator gave it.
+    /// The name that an operator or a [schedule](Snapshot::scheduled_on) gave it.
     pub name: SnapshotName,
     /// When it was ordered.
     pub taken_at: UnixSeconds,
@@ -47,15 +48,18 @@ pub struct Snapshot {
 /// What a record says of its disk's snapshots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Snapshots {
-    /// Those that an owner has held durably, oldest first.
+    /// Those that a copy has held durably, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub taken: Vec<Snapshot>,
-    /// Those that the owner has been asked to take. No operator has been told of them.
+    /// Those that a copy has been asked to take. No operator has been told of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pending: Vec<Snapshot>,
     /// The tombstones, oldest first, each with the version of the record that made it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub deleted: Vec<(SnapshotId, RecordMark)>,
+    /// The copies that a roll call has merely found, and whose snapshots were adopted while they could prove themselves.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub believed: Vec<CopyId>,
 }
 
 /// A change to a record's snapshots.
@@ -70,7 +74,7 @@ pub enum SnapshotChange {
         /// See [`Snapshot::disks`].
         disks: u32,
     },
-    /// Records that the owner holds a pending snapshot durably.
+    /// Records that the owner holds a pending snapshot durably, or the standby one of [its own](Snapshot::is_standbys).
     Confirm {
         /// The snapshot.
         id: SnapshotId,
@@ -87,6 +91,10 @@ pub enum SnapshotChange {
     Prune(RecordMark),
     /// Lists a snapshot that a copy holds, and that this record has [forgotten](DiskRecord::has_forgotten_snapshot).
     Adopt(Snapshot),
+    /// Sets or ends the disk's schedule.
+    Schedule(Option<SnapshotSchedule>),
+    /// Adds a copy to [`Snapshots::believed`].
+    Believe(CopyId),
 }
 
 /// What one copy reports of its snapshots.
@@ -105,6 +113,9 @@ pub struct SnapshotReport {
     /// The listed snapshots that the copy lacks and will not be sent, each with a clause that follows "because".
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<(SnapshotId, String)>,
+    /// Those that it holds, that may have wrong or missing blocks, and that no other copy will send it anew.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub damaged: Vec<SnapshotId>,
     /// The space that the snapshots take beside the image.
     #[serde(default)]
     pub bytes: u64,
@@ -138,7 +149,9 @@ impl SnapshotReport {
             .then_some("it had not received that when it took the disk over");
         let lost = lacking.filter_map(|it| {
             let why = given_up.iter().find(|(id, _)| *id == it.id);
-            let why = why.map(|(_, why)| why.as_str()).or(unreceived)?;
+            let why = why
+                .map(|(_, why)| why.as_str())
+                .or(unreceived.filter(|_| !it.is_standbys()))?;
             Some((it.id, why.to_owned()))
         });
         let forgotten = stored.iter().filter(|it| record.has_forgotten_snapshot(it));
@@ -148,7 +161,7 @@ impl SnapshotReport {
             lost: lost.collect(),
             held,
             bytes,
-            is_unread: false,
+            ..Self::default()
         }
     }
 
@@ -169,7 +182,8 @@ impl Snapshots {
         self.taken.is_empty() && self.pending.is_empty() && self.deleted.is_empty()
     }
 
-    fn is_deleted(&self, id: SnapshotId) -> bool {
+    /// Returns whether this snapshot has a tombstone.
+    pub fn is_deleted(&self, id: SnapshotId) -> bool {
         self.deleted.iter().any(|(deleted, _)| *deleted == id)
     }
 
@@ -193,6 +207,16 @@ impl DiskRecord {
     /// Returns the snapshot with this name, if it has been taken.
     pub fn snapshot_named(&self, name: &SnapshotName) -> Option<&Snapshot> {
         self.snapshots.taken.iter().find(|it| it.name == *name)
+    }
+
+    /// Returns the copy of this template from which the disk of `new` is made. A holder that has handed the disk over has passed its
+    /// snapshots on.
+    pub fn lender_to(&self, new: &Self) -> &CopyLocation {
+        let is_holder =
+            |copy| matches!(new.origin, Origin::Template { holder, .. } if holder == Some(copy));
+        let holder =
+            (self.copies()).find(|(at, role)| is_holder(at.copy) && *role != Role::Discarded);
+        holder.map_or(&self.owner, |(at, _)| at)
     }
 
     /// Returns whether a copy may begin to take or to receive this snapshot.
@@ -259,9 +283,13 @@ impl DiskRecord {
                 owner,
                 size_bytes,
             } => {
-                require(self.owner.copy == *owner, Refusal::Copy(*owner))?;
                 let pending = self.snapshots.remove_pending(*id);
                 let mut snapshot = pending.ok_or(Refusal::NoSnapshot)?;
+                let taker = match snapshot.is_standbys() {
+                    true => self.standby.as_ref().map(|it| it.location.copy),
+                    false => Some(self.owner.copy),
+                };
+                require(taker == Some(*owner), Refusal::Copy(*owner))?;
                 // A forgotten one may have been adopted meanwhile.
                 require(
                     self.snapshot_named(&snapshot.name).is_none(),
@@ -280,6 +308,13 @@ impl DiskRecord {
                 deleted.drain(..deleted.len().saturating_sub(LISTED_MAX));
             }
             SnapshotChange::Delete(_) => {}
+            SnapshotChange::Schedule(schedule) => self.snapshot_schedule.clone_from(schedule),
+            SnapshotChange::Believe(copy) => {
+                let mut believed = std::mem::take(&mut self.snapshots.believed);
+                believed.retain(|it| it != copy && self.role(*it).is_some());
+                believed.push(*copy);
+                self.snapshots.believed = believed;
+            }
             SnapshotChange::Prune(through) => {
                 self.snapshots.deleted.retain(|(_, made)| made > through);
             }

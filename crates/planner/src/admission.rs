@@ -146,9 +146,14 @@ impl Load {
         // only add to it.
         let is_light = self.guest_load <= self.bytes_per_second as f64 * GUESTS_SHARE_MAX;
         let has_slack = is_light && link.is_some_and(|link| self.is_starved(link));
+        // Moves that should end before their rate can be judged may still turn out to be slow. The agent
+        // finds that out sooner, and starts a further move only then (journal/crowded-drives.md).
+        let is_brief =
+            link.is_some_and(|link| (self.bytes_remaining as f64) < link as f64 * WARM_UP_SECONDS);
         let has_room = self.unlimited < moves_min
             || (runs_dry && self.unlimited < SMALL_MOVES_PER_SOURCE * sources_to_fill)
-            || (has_slack && self.unlimited < MOVES_PER_SLACK_SOURCE * sources_to_fill);
+            || ((has_slack || is_brief)
+                && self.unlimited < MOVES_PER_SLACK_SOURCE * sources_to_fill);
         has_room && self.lingering < LINGERING_PER_SOURCE * sources_to_fill
     }
 }

@@ -6,7 +6,7 @@
 
 use tidewater_api::{BackupSubject, DiskFilter, MoveFilter, Waiting};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, hung_drive};
-use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
+use tidewater_ownership::{CopyLocation, DiskRecord, Epoch, HostName};
 
 /// Fails unless `host` has joined. A host that was removed still counts while a disk keeps a
 /// copy on it.
@@ -146,6 +146,27 @@ pub fn expect_up(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
 /// may still be done when the drive recovers.
 pub fn expect_responsive(cluster: &Cluster, location: &CopyLocation) -> ApiResult<()> {
     hung_drive(cluster, location).map_or(Ok(()), |why| Err(ApiError::unavailable(why)))
+}
+
+/// Fails if nobody will serve the disk until an operator acts. A command whose order is stored then stops waiting for it.
+pub fn expect_no_operator_needed(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
+    let (disk, host) = (&record.name, &record.owner.host);
+    let is_lost = cluster.is_gone(&record.owner)
+        && record.epoch > Epoch::UNINITIALIZED
+        && record.in_sync().is_none();
+    let why = match cluster.waiting(record) {
+        _ if cluster.is_serving(record) => return Ok(()),
+        Some(waiting) if waiting.hosts.iter().all(|it| cluster.is_known_down(it)) => {
+            explain_wait(disk.as_str(), waiting)
+        }
+        None if is_lost || record.is_written_off() => {
+            format!("the copy of {disk} on {host} is lost. `tidewater alerts` says what is left")
+        }
+        _ => return Ok(()),
+    };
+    Err(ApiError::unavailable(format!(
+        "the order is stored, but {why}"
+    )))
 }
 
 /// Says what `subject` waits for and how to end the wait, in sentences for an alert or a refusal.

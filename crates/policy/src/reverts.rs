@@ -10,14 +10,14 @@ use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{
     Change, CopyLocation, DiskId, DiskRecord, REVERT_ROOM_BYTES, Revert, RevertChange, RevertId,
-    RevertStage, Snapshot,
+    RevertStage, Role, Snapshot,
 };
 
 use crate::changes::random_id;
 use crate::disks::revise_within;
 use crate::facts::guests::has_guest;
 use crate::facts::snapshots::holders;
-use crate::{capacity, checks};
+use crate::{capacity, checks, snapshot_schedules};
 
 /// An order to revert, and its disks.
 pub type Ordered = (RevertId, Vec<DiskId>);
@@ -43,7 +43,8 @@ pub fn order(cluster: &Cluster, request: &NamedSnapshot) -> ApiResult<(RegistryU
             id,
             to: snapshot.id,
         });
-        update = revise_within(cluster, update, record, &[order], None)?;
+        let changes = Vec::from_iter(snapshot_schedules::call_off(record).chain([order]));
+        update = revise_within(cluster, update, record, &changes, None)?;
     }
     Ok((update, (id, disks)))
 }
@@ -59,6 +60,20 @@ fn expect_possible(cluster: &Cluster, record: &DiskRecord, snapshot: &Snapshot) 
         let host = &record.owner.host;
         return refuse(format!(
             "its drive on {host} is full. Make room there, or move the disk first"
+        ));
+    }
+    if snapshot.is_standbys()
+        && let Some(at) =
+            (holders(cluster, record, snapshot.id).next()).filter(|at| **at != record.owner)
+    {
+        let remedy = match record.role(at.copy) {
+            Some(Role::Standby) => format!("Run `tidewater standby promote {disk}` first, or copy"),
+            _ => "Copy".to_owned(),
+        };
+        return refuse(format!(
+            "the snapshot {name} is on {}, and not on its owner. {remedy} it with `tidewater disk create NEW \
+             --from {disk} --snapshot {name}`",
+            at.host
         ));
     }
     // A standby that takes over halfway should be able to finish. One that is down must not keep a VM from its recovery.
@@ -160,21 +175,24 @@ pub fn abandon(cluster: &Cluster, of: &BackupSubject) -> ApiResult<RegistryUpdat
     update.ok_or_else(|| ApiError::conflict("no revert is under way"))
 }
 
-/// How the reverts have ended, or `None` while any may still end well.
+/// How the reverts have ended, or `None` while any may still end well by itself.
 pub fn outcome(cluster: &Cluster, (id, disks): &Ordered) -> Option<ApiResult<()>> {
-    let mut failed = Vec::new();
+    let (mut failed, mut is_open) = (Vec::new(), false);
     for disk in disks {
         let Some(record) = cluster.catalog.disks.get(disk).filter(|it| !it.deleted) else {
             return Some(Err(ApiError::conflict("the disk has been deleted")));
         };
         let list = &record.attachments;
         if list.reverting().is_some_and(|it| it.id == *id) || !cluster.catalog.is_settled(record) {
-            return None;
+            if let Err(error) = checks::expect_no_operator_needed(cluster, record) {
+                return Some(Err(error));
+            }
+            is_open = true;
         }
         let is_done = list.revert().is_some_and(|it| it.has_acted_on(*id));
         failed.extend((!is_done).then_some(record.name.as_str()));
     }
-    Some(match failed.is_empty() {
+    (!is_open).then(|| match failed.is_empty() {
         true => Ok(()),
         false => Err(ApiError::conflict(format!(
             "the revert of {} was replaced, given up, or called off by a restart of the controllers. Run the command again",

@@ -13,7 +13,7 @@ use tidewater_api::{
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, clock};
 use tidewater_ownership::{
-    Change, DiskRecord, HostName, Origin, Snapshot, SnapshotChange, SnapshotId,
+    Change, DiskId, DiskRecord, HostName, Origin, Snapshot, SnapshotChange, SnapshotId,
 };
 use tidewater_registry::Transaction;
 use tidewater_version::Version;
@@ -25,7 +25,7 @@ use crate::{checks, views};
 /// A snapshot that is still pending after this long is dropped. It is a judgement, which allows for a slow drive.
 pub(crate) const PENDING_SECONDS_MAX: u64 = 300;
 /// How much the records of one VM may say of snapshots. A handover and a failover store them all in one transaction.
-const VM_BYTES_MAX: usize = Transaction::BYTES_MAX / 2;
+pub(crate) const VM_BYTES_MAX: usize = Transaction::BYTES_MAX / 2;
 
 /// The update that lists the snapshot `id` as pending in each of `records`.
 pub fn begin(
@@ -34,11 +34,7 @@ pub fn begin(
     request: &NamedSnapshot,
     id: SnapshotId,
 ) -> ApiResult<RegistryUpdate> {
-    if cluster.catalog.cluster_version() < Version::SNAPSHOTS {
-        return Err(ApiError::conflict(
-            "snapshots need `tidewater upgrade finish`",
-        ));
-    }
+    expect_version(cluster)?;
     expect_room_in(cluster, records[0].vm.as_deref(), None)?;
     let begin = SnapshotChange::Begin {
         id,
@@ -46,6 +42,40 @@ pub fn begin(
         disks: records.len().try_into().unwrap_or(u32::MAX),
     };
     revise_each(cluster, records.iter().map(|it| (it, begin.clone())))
+}
+
+pub(crate) fn expect_version(cluster: &Cluster) -> ApiResult<()> {
+    match cluster.catalog.cluster_version() < Version::SNAPSHOTS {
+        true => Err(ApiError::conflict(
+            "snapshots need `tidewater upgrade finish`",
+        )),
+        false => Ok(()),
+    }
+}
+
+/// Refuses unless what `host` has `taken` is the snapshot `id` of each of `records`.
+pub fn expect_whole(
+    host: &HostName,
+    records: &[DiskRecord],
+    id: SnapshotId,
+    taken: &[Snapshot],
+) -> ApiResult<()> {
+    match taken.len() == records.len() && taken.iter().all(|it| it.id == id) {
+        true => Ok(()),
+        false => Err(ApiError::conflict(format!(
+            "{host} has not taken the snapshot of every disk"
+        ))),
+    }
+}
+
+/// A disk that is being copied from the snapshot `id` of `template`.
+pub(crate) fn clone_of<'a>(
+    cluster: &Cluster<'a>,
+    template: DiskId,
+    id: SnapshotId,
+) -> Option<&'a Versioned<DiskRecord>> {
+    let mut new = (cluster.catalog).records(&cluster.catalog.index.uninitialized);
+    new.find(|it| matches!(it.origin, Origin::Template { disk, snapshot, .. } if (disk, snapshot) == (template, Some(id))))
 }
 
 /// Refuses if the records of `vm` say too much of snapshots. That of a disk which is `joining` it counts too.
@@ -80,12 +110,7 @@ pub fn confirm(
     id: SnapshotId,
     taken: &[Snapshot],
 ) -> ApiResult<RegistryUpdate> {
-    if taken.len() != records.len() || taken.iter().any(|it| it.id != id) {
-        let host = &records[0].owner.host;
-        return Err(ApiError::conflict(format!(
-            "{host} has not taken the snapshot of every disk"
-        )));
-    }
+    expect_whole(&records[0].owner.host, records, id, taken)?;
     let changes = records.iter().zip(taken).map(|(record, taken)| {
         let (owner, size_bytes) = (record.owner.copy, taken.size_bytes);
         (
@@ -130,24 +155,11 @@ pub fn delete(cluster: &Cluster, request: &NamedSnapshot) -> ApiResult<RegistryU
             "there is no snapshot {name}. `tidewater snapshot list` shows those of a disk or a VM"
         )));
     }
-    for new in cluster
-        .catalog
-        .records(&cluster.catalog.index.uninitialized)
-    {
-        if let Origin::Template {
-            disk,
-            snapshot: Some(id),
-            ..
-        } = new.origin
-            && found
-                .iter()
-                .any(|(record, it)| (record.id, *it) == (disk, id))
-        {
-            return Err(ApiError::conflict(format!(
-                "{} is being copied from the snapshot {name}. Wait for that to end, or delete that disk",
-                new.name
-            )));
-        }
+    if let Some(new) = (found.iter()).find_map(|(record, id)| clone_of(cluster, record.id, *id)) {
+        return Err(ApiError::conflict(format!(
+            "{} is being copied from the snapshot {name}. Wait for that to end, or delete that disk",
+            new.name
+        )));
     }
     revise_each(
         cluster,
@@ -175,7 +187,7 @@ fn revise_each<'a>(
 }
 
 /// The change that drops the tombstones on which every copy has acted.
-fn pruning(cluster: &Cluster, record: &DiskRecord) -> Option<SnapshotChange> {
+pub(crate) fn pruning(cluster: &Cluster, record: &DiskRecord) -> Option<SnapshotChange> {
     let (_, oldest) = record.snapshots.deleted.first()?;
     let present = copies(cluster, record).filter(|at| !cluster.is_gone(at));
     let through = present.map(|at| report(cluster, at)?.as_of).min()??;
@@ -204,7 +216,15 @@ pub(crate) fn adoptions(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdat
             after = after.apply(&change, 0).ok()?.record;
             Some(change)
         });
-        let changes = Vec::from_iter(adoptions);
+        let mut changes = Vec::from_iter(adoptions);
+        // A standby that has outlived the registry can prove itself only until its host has been taken in.
+        if !changes.is_empty()
+            && record
+                .retired_copy(copy.copy)
+                .is_some_and(|it| it.was_found)
+        {
+            changes.push(Change::Snapshot(SnapshotChange::Believe(copy.copy)));
+        }
         let is_storable = cluster.catalog.cluster_version() >= Version::SNAPSHOTS;
         (is_storable && !changes.is_empty()).then(|| revise(cluster, record, &changes).ok())?
     });

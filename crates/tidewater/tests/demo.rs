@@ -63,6 +63,13 @@ fn a_kept_cluster_answers_as_the_demo_says_until_ctrl_c() {
             .unwrap()
             .success()
     );
+    let script = format!("{exports}; {TIDEWATER} alerts --json");
+    let alerts = Command::new("sh").args(["-c", &script]).output().unwrap();
+    let alerts: Vec<Value> = serde_json::from_slice(&alerts.stdout).unwrap();
+    assert!(
+        alerts.iter().all(|it| it["kind"] != "host_overcommitted"),
+        "{alerts:?}"
+    );
 
     kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
     assert!(demo.wait().unwrap().success());

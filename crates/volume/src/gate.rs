@@ -142,6 +142,13 @@ impl Gate {
         fence.unenforced().unwrap_or(fence.enforced()).clone()
     }
 
+    /// Returns the [count](tidewater_ownership::Revert::count) of the latest revert that the gate has learned of, or zero.
+    pub fn reverts(&self) -> u32 {
+        let fence = &self.state.lock().fence;
+        let known = fence.unenforced().unwrap_or(fence.enforced());
+        known.revert().map_or(0, |it| it.count)
+    }
+
     /// Whether a request has had to wait for a handover that has not come since.
     pub fn awaits_handover(&self) -> bool {
         let state = self.state.lock();

@@ -1,6 +1,9 @@
 //! The identity and the state that a copy keeps about itself, each in a small file beside its
 //! image.
 
+mod caches;
+mod stamp;
+
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -14,8 +17,9 @@ use tidewater_ownership::{
 };
 use tidewater_version::FILE_FORMAT;
 
+pub(crate) use self::caches::Caches;
+pub(crate) use self::stamp::{ImageStamp, StampFinding};
 use crate::error::{Corruption, VolumeError};
-use crate::provenance::{Caches, ImageStamp, Verdict};
 pub(crate) use crate::storage::IDENTITY_FILE;
 use crate::storage::{Directory, Slot, Witness, Word, reuse_or_create};
 
@@ -234,6 +238,15 @@ pub(crate) struct StateFile {
     pub(crate) caches: Caches,
 }
 
+/// What an owner's image may lack, because it was put back.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Distrust {
+    /// It may lack any write after this position.
+    pub after: Position,
+    /// Whether it may also lack what the copy had when its epoch began.
+    pub has_unknown_image: bool,
+}
+
 impl StateFile {
     pub(crate) fn create(directory: &dyn Directory, state: State) -> io::Result<()> {
         let stamp = ImageStamp::Absent;
@@ -269,7 +282,7 @@ impl StateFile {
     pub(crate) fn open(
         directory: &Arc<dyn Directory>,
         identity: &Identity,
-        judge: impl FnOnce(&StoredState) -> io::Result<Verdict>,
+        judge: impl FnOnce(&StoredState) -> io::Result<Option<Distrust>>,
     ) -> io::Result<Self> {
         let (
             mut slot,
@@ -305,10 +318,10 @@ impl StateFile {
             witness: &witness,
             caches,
         };
-        let verdict = judge(&stored)?;
-        if let Some(position) = verdict.trusted_up_to {
+        if let Some(distrust) = judge(&stored)? {
+            let position = distrust.after;
             // An owner shows that it is behind by knowing of more than it claims, even if its guest has never written.
-            if verdict.has_unknown_image {
+            if distrust.has_unknown_image {
                 let sequence = position.sequence.next();
                 state.reached = state.reached.max(Position {
                     sequence,

@@ -2,15 +2,18 @@
 //!
 //! Both are bound by drives and not by the link, so each run first times a plain read of its disks.
 
-use std::{ops::Range, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, ops::Range, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
-use tidewater_rig::{Builder, Cli, Cluster, Evacuation, Move, MoveState, Role, StandbyState};
+use tidewater_rig::{
+    Builder, Cli, Cluster, Evacuation, Move, MoveState, Role, StandbyState, TIMEOUT, wait_for,
+};
 
 use crate::{
+    content::Content,
     direct,
     drives::{Activity, Drive},
-    guest::{Guest, Record},
+    guest::{Guest, Job, Record},
     ledger::Ledger,
     limits,
     report::{Figures, Report},
@@ -20,12 +23,11 @@ use crate::{
 };
 
 const HOME: &str = "home";
-/// The directory that images are imported from, on each of the home's drives but its first.
-const IMPORTS: &str = "import";
 /// How long guests are measured before a handoff to standbys.
 const BASELINE_SECONDS: f64 = 2.0;
 /// How many guests have their own rates reported.
 const SHOWN_GUESTS: usize = 3;
+const NEIGHBOUR_MIB: u64 = 64;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
@@ -43,6 +45,12 @@ pub(crate) struct Options {
     /// Have the owners keep no record of changes, so that the return compares in full
     #[arg(long, conflicts_with = "leaving")]
     no_record: bool,
+    /// Empty the home's first drive while the disks are away, so that the return is a full copy
+    #[arg(long, conflicts_with_all = ["leaving", "no_record"])]
+    emptied: bool,
+    /// Give the home a guest that makes one read at a time, and report what it keeps of its rate
+    #[arg(long, conflicts_with = "leaving")]
+    neighbour: bool,
     /// Keep the disks away for this long instead, which suits guests that have no rates
     #[arg(long, conflicts_with_all = ["leaving", "changed_percent"])]
     away_seconds: Option<f64>,
@@ -90,9 +98,9 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
             builder = builder.env(Role::Agent, "TIDEWATER_RECORD_CHANGES_FOR", "0s");
         }
         let figures = with_cluster(builder, |cluster| {
-            let disks = import(cluster, &workload, &plan, drives[0])?;
+            let disks = import(cluster, &workload, &plan)?;
             let trial = Trial {
-                read_seconds: time_plain_read(&plan, &disks)?,
+                read_seconds: time_plain_read(&disks)?,
                 cluster,
                 product: &product,
                 plan: &plan,
@@ -118,34 +126,42 @@ fn hosts(product: &Product, workload: &Workload, [own, others]: [&[Drive]; 2]) -
     let mut builder = product.on_drives(workload.link_mbit, &other_hosts(workload), others);
     builder = builder.host(HOME, "rack-0").drive(HOME, own[0].directory());
     for drive in &own[1..] {
-        for (flag, name) in [("--drive", "copies"), ("--allow-import", IMPORTS)] {
-            let directory = drive.directory().join(name);
-            std::fs::create_dir(&directory)?;
-            builder = builder.args(HOME, &[flag, &directory.to_string_lossy()]);
-        }
+        let directory = drive.directory().join("copies");
+        std::fs::create_dir(&directory)?;
+        builder = builder.args(HOME, &["--drive", &directory.to_string_lossy()]);
     }
     Ok(builder)
+}
+
+/// Imports a disk elsewhere, and moves it home. It has its checksums then, which an import computes only slowly.
+fn bring_home<'a>(
+    cluster: &'a Cluster,
+    name: &str,
+    content: &Content,
+    via: &str,
+) -> Result<Imported<'a>> {
+    let mut disk = Imported::new(cluster, name, via, content)?;
+    std::fs::remove_file(&disk.path)?;
+    let cli = cluster.cli().with_timeout(Duration::from_hours(1));
+    cli.run(&["move", "start", name, "--to", HOME, "--wait"])?;
+    let discard = || Ok(cli.run(&["disk", "discard-copy", name, "--host", via])?);
+    wait_for("the imported copy to be discarded", TIMEOUT, discard)?;
+    (disk.host, disk.path) = (cluster.node(HOME), disk.owners_image()?);
+    Ok(disk)
 }
 
 fn import<'a>(
     cluster: &'a Cluster,
     workload: &Workload,
     plan: &[DiskPlan],
-    drives: &[Drive],
 ) -> Result<Vec<Imported<'a>>> {
-    let home = cluster.node(HOME);
-    (cluster.network()).limit_ingress(home.place(), workload.ingress_mbit())?;
-    let import = |disk: &DiskPlan| {
-        let directory = match disk.drive {
-            0 => home.import_dir(),
-            drive => drives[drive].directory().join(IMPORTS),
-        };
-        Imported::through(&directory, cluster, &disk.name, home, &disk.content, &[])
-    };
-    let disks = plan.iter().map(import).collect::<Result<Vec<_>>>()?;
-    disks.iter().try_for_each(Imported::await_checksums)?;
+    (cluster.network()).limit_ingress(cluster.node(HOME).place(), workload.ingress_mbit())?;
+    let others = other_hosts(workload);
+    let disks = (plan.iter().zip(others.iter().cycle()))
+        .map(|(disk, via)| bring_home(cluster, &disk.name, &disk.content, via));
+    let disks = disks.collect::<Result<Vec<_>>>()?;
     let protected = || plan.iter().filter(|disk| disk.standby);
-    for (disk, host) in protected().zip(other_hosts(workload).iter().cycle()) {
+    for (disk, host) in protected().zip(others.iter().cycle()) {
         cluster.cli().standby_add(&disk.name, &["--to", host])?;
     }
     for disk in protected() {
@@ -155,16 +171,18 @@ fn import<'a>(
 }
 
 /// Reads all the data, with every drive at work at once.
-fn time_plain_read(plan: &[DiskPlan], disks: &[Imported]) -> Result<f64> {
-    use std::os::unix::fs::FileExt;
-    let paths = Vec::from_iter(disks.iter().map(|disk| &disk.path));
-    let drives = plan.iter().map(|disk| disk.drive + 1).max().unwrap_or(0);
+fn time_plain_read(disks: &[Imported]) -> Result<f64> {
+    use std::os::unix::fs::{FileExt, MetadataExt};
+    let mut drives = BTreeMap::<_, Vec<_>>::new();
+    for disk in disks {
+        let file = direct::open(&disk.path)?;
+        (drives.entry(file.metadata()?.dev()).or_default()).push((file, &disk.content.ranges));
+    }
     let began = now();
-    direct::in_parallel(0..drives, |drive| {
-        for (disk, path) in plan.iter().zip(&paths).filter(|(it, _)| it.drive == drive) {
-            let file = direct::open(path)?;
+    direct::in_parallel(drives.values(), |images| {
+        for (file, ranges) in images {
             let read = |offset, buffer: &mut [u8]| Ok(file.read_exact_at(buffer, offset)?);
-            direct::for_each_piece(&disk.content.ranges, read)?;
+            direct::for_each_piece(ranges, read)?;
         }
         Ok(())
     })?;
@@ -179,10 +197,14 @@ impl Trial<'_> {
         for disk in &mut self.disks {
             disk.host = cluster.node(&cluster.cli().disk(&disk.name)?.owner);
         }
-        let guests = self.start_guests()?;
-        let left = now();
+        if options.emptied {
+            cluster.node(HOME).wipe()?;
+        }
         cluster.node(HOME).start()?;
         cluster.wait_until_up()?;
+        let neighbour = (options.neighbour.then(|| self.start_neighbour())).transpose()?;
+        let guests = self.start_guests()?;
+        let left = now();
         let jobs = self.plan.iter().filter_map(|disk| disk.guest.as_ref());
         let rate: f64 = jobs.filter(|job| job.writes()).map(|job| job.rate()).sum();
         let changed_bytes = self.data_bytes() * options.changed_percent / 100.0;
@@ -196,7 +218,12 @@ impl Trial<'_> {
         let before = self.totals()?;
         let order = ["evacuation", "return", &evacuation.id, "--wait"];
         let returned: Evacuation = self.patient().json(&order)?;
+        let during = before.at..now();
         let mut figures = self.finish(&returned, guests, left, &before)?;
+        if let Some(guest) = neighbour {
+            let share = share_of(guest, &(left..before.at), &during)?;
+            figures.merit("neighbour_share", share);
+        }
         report_ends(&returned.moves, before.at, &mut figures)?;
         for disk in &self.disks {
             let shown = cluster.cli().disk(&disk.name)?;
@@ -226,7 +253,8 @@ impl Trial<'_> {
             None => cli.evacuate(&["--host", HOME])?,
         };
         let moves = loop {
-            let moves = cli.moves()?;
+            let mut moves = cli.moves()?;
+            moves.retain(|it| it.from == HOME);
             let completed = moves.iter().filter(|it| it.state == MoveState::Completed);
             if completed.count() == self.disks.len() {
                 break moves;
@@ -257,6 +285,22 @@ impl Trial<'_> {
             plan.guest.as_ref().map(start).transpose()
         };
         self.plan.iter().zip(&self.disks).map(start).collect()
+    }
+
+    fn start_neighbour(&self) -> Result<Guest> {
+        self.cluster.cli().run(&["host", "uncordon", HOME])?;
+        let content = Content::full(NEIGHBOUR_MIB, 0);
+        let disk = bring_home(
+            self.cluster,
+            "neighbour",
+            &content,
+            self.disks[0].host.name(),
+        )?;
+        let (at, job) = (
+            disk.following(self.product.guests)?,
+            Job::new("randread", "4k", 1),
+        );
+        Guest::recorded(self.cluster.sandbox(), &at, &job, &content)
     }
 
     fn totals(&self) -> Result<Totals> {
@@ -341,6 +385,14 @@ impl Trial<'_> {
         report_guests(&records, &(began..before.at), &during, &mut figures);
         Ok(figures)
     }
+}
+
+/// Ends `guest`, and returns its share of the rate that it had `before`.
+fn share_of(mut guest: Guest, before: &Range<f64>, during: &Range<f64>) -> Result<f64> {
+    guest.stop()?;
+    let record = guest.finish()?;
+    record.ensure_no_error()?;
+    Ok(record.timeline.bytes_per_second(during) / record.timeline.bytes_per_second(before))
 }
 
 /// Reports how long after the order the first, half and the last of the `moves` had been committed.

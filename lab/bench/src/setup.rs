@@ -274,6 +274,19 @@ impl<'a> Imported<'a> {
         })
     }
 
+    /// Takes a snapshot, and then writes all the disk's data again, so that the snapshot keeps as much.
+    pub(crate) fn fill_snapshot(&self, name: &str) -> Result<()> {
+        let command = ["snapshot", "create", &self.name, "--name", name];
+        let taken: Value = self.cluster.cli().json(&command)?;
+        let export = taken["disks"][0]["uri"].as_str().context("no export")?;
+        let mut copy = self.host.place().command("nbdcopy");
+        copy.args(["--destination-is-zero", "--flush"]);
+        for uri in [export, &self.host.copy_uri(&self.name)] {
+            copy.arg(self.cluster.guest_uri(uri, &self.name)?);
+        }
+        tidewater_rig::Run::run(&mut copy).map(drop)
+    }
+
     /// An NBD guest on the first host that uses that host's own copy, and is refused after a
     /// handoff.
     pub(crate) fn own_copy(&self) -> Result<Attachment> {

@@ -58,6 +58,9 @@ struct Group {
     standby: bool,
     #[serde(default)]
     stays: bool,
+    /// How many snapshots each disk has. All its data is written again after each.
+    #[serde(default)]
+    snapshots: u64,
     guest: Option<Job>,
 }
 
@@ -94,7 +97,15 @@ pub(crate) struct DiskPlan {
     pub(crate) stays: bool,
     pub(crate) content: Content,
     pub(crate) standby: bool,
+    pub(crate) snapshots: u64,
     pub(crate) guest: Option<Job>,
+}
+
+impl DiskPlan {
+    /// Its data, and the old blocks of its snapshots.
+    pub(crate) fn bytes_to_send(&self) -> u64 {
+        self.content.allocated_bytes() * (1 + self.snapshots)
+    }
 }
 
 impl Workload {
@@ -191,6 +202,7 @@ impl Workload {
                     ..content
                 },
                 standby: group.standby,
+                snapshots: group.snapshots,
                 guest: group.guest.clone(),
             })
         };

@@ -37,6 +37,7 @@ def stop_all():
 def clean():
     stop_all()
     for name in mounts: sp.run(['umount', '-l', f'{ROOT}/{name}'], check=False)
+    if os.environ.get('RIG_LOGS'): sp.run(f'mkdir -p $RIG_LOGS; cp {ROOT}/log {ROOT}/*.log $RIG_LOGS', shell=True, capture_output=True, check=False)
     shutil.rmtree(ROOT, ignore_errors=True)
 def verdict(is_defective, defect, otherwise=''):
     print('DEFECT: ' + defect if is_defective else 'ok: ' + otherwise); sys.exit(int(bool(is_defective)))

@@ -44,9 +44,8 @@ vendor_name = Tidewater
 max_microversion = latest
 [volume-feature-enabled]
 extend_attached_volume = true
-# The driver has neither of these.
+# The driver has no backups.
 backup = false
-snapshot = false
 CONFIG
 packages=$(echo /opt/openstack/lib/python3*/site-packages)
 TEMPEST_CONFIG_DIR=$PWD/etc PYTHONWARNINGS=ignore exec stestr --top-dir "$packages" \

@@ -85,6 +85,7 @@ def frail_host(disk, has_replayer=False):
     if systemd:
         systemd.replayer.kill()
         systemd.replayer.wait()
+    tw(f'host cordon {host}')  # It still counts as up for a moment, in which the next story could send a disk there.
     stop(host)
     drive.drives.remove(device)
     device.remove()

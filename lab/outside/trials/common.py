@@ -1,6 +1,6 @@
 """What the trials share: guests that know what each sector of their disk may hold, and the tally for each promise.
 
-A trial is run as `TRIAL.py SEED SECONDS [STORY]...`. It plays each of its stories once, and then draws more until its time is up.
+A trial is run as `TRIAL.py SEED SECONDS [STORY]...`. It plays each of its stories once, and then draws more until its time is up. In place of stories, `2/3` chooses the second of each three.
 It prints a line for each promise, and exits 1 if one was broken, 0 if none was, and 2 if a story could not be played."""
 import collections, contextlib, json, os, random, select, socket, struct, subprocess as sp, sys, threading, time, traceback
 import nbd
@@ -50,7 +50,7 @@ def commander(binary, environment):
     return command
 
 def play(stories, clean, after_each=lambda: None):
-    stories = [story for story in stories if not CHOSEN or story.__name__ in CHOSEN]
+    stories = [story for place, story in enumerate(stories) if not CHOSEN or story.__name__ in CHOSEN or f'{place % 3 + 1}/3' in CHOSEN]
     queue, number, has_failed = draw.sample(stories, len(stories)), 0, False
     while not has_failed and (queue or now() - START < SECONDS):
         story, number = queue.pop() if queue else draw.choice(stories), number + 1

@@ -10,13 +10,16 @@ from _hosts import *
 
 def has_shut_itself_down(device, kernel_log):
     "An XFS does that if it hears of the failed flush, and the replayer then only mounts it again. This closes the log."
+    # A shutdown that a program asks for is logged as a "Log I/O Error" too, but after a line that says so.
     time.sleep(1)
     lines = []
     with contextlib.suppress(BlockingIOError):
         while True:
             lines.append(os.read(kernel_log, 8192).decode())
     os.close(kernel_log)
-    return any(f'XFS ({os.path.basename(device.loop)})' in it and 'log i/o error' in it.lower() for it in lines)
+    own = [it.lower() for it in lines if f'XFS ({os.path.basename(device.loop)})' in it]
+    say('the kernel has logged', own)
+    return 'log i/o error' in next((it for it in own if 'log i/o error' in it or 'user initiated shutdown' in it), '')
 
 
 def drive_stays_stopped(disk):

@@ -58,6 +58,52 @@ def standby_is_promoted(disk):
     end(disk, guest)
 
 
+def standby_changes_after_its_audit(disk):
+    """A held evacuation has had it audited ahead. A restart of either copy must bring another audit. Without one, the block may give an error once the
+    old owner is gone, but never other data."""
+    with frail_host(disk):  # It takes the next standby.
+        change_after_an_audit(disk)
+
+
+def change_after_an_audit(disk):
+    guest, how = busy(disk, 'ash', draw.choice(('birch', 'birch --sync'))), draw.choice(CHANGES[1:])
+    guest.reopen = lambda: follow(disk, 2)
+    block, older = settle_one_block(disk, guest, 'birch')
+    time.sleep(3)
+    evacuation = tw('evacuate --host ash --hold')['id']
+
+    def ready():
+        return [move['id'] for move in tw(f'evacuation show {evacuation}')['moves'] if move['state'] == 'ready']
+
+    assert eventually(ready)
+    if restarted := draw.choice((None, 'ash', 'birch')):
+        stop(restarted, draw.choice((9, 15)))
+    say('change:', how, 'restart:', restarted)
+    change(image_of(disk, 'birch'), how, block, older)
+    if restarted:
+        start(restarted)
+
+    def complete():
+        for move in ready():
+            command(f'move complete {move}')
+        return show(disk)['owner'] != 'ash'
+
+    has_left = eventually(complete, 20)
+    if has_left and restarted:
+        audit_without(['ash'], guest, (16, 144, 243))
+    elif has_left:
+        stop('ash')
+        for first in {block * 8, *range(SECTORS // 2, SECTORS, 512)}:
+            guest.ledger.check(243, can_read(disk, first, 8) or b'', f'{disk} after the change {how}', first)
+        start('ash')
+    else:
+        judge(54, any(alert['disk'] == disk for alert in tw('alerts')), lambda: f'the disk stays, and no alert says why: {tw(f"evacuation show {evacuation}")}')
+        guest.audit(17)
+    command(f'evacuation cancel {evacuation}')
+    tw('host uncordon ash')
+    end(disk, guest)
+
+
 def standby_crashes_under_bulk(disk):
     "A guest keeps eight large writes in flight. Its owner is killed, and the sync standby loses power and is read, or is killed too and takes over."
     with frail_host(disk) as (host, device, _):
@@ -174,4 +220,4 @@ def prepared_move_to_the_standby_gets_ready(disk):
     prepared_move_gets_ready(disk, 'birch')
 
 
-play([standby_is_promoted, standby_crashes_under_bulk, evacuation_is_returned, ready_move_has_every_write, prepared_move_gets_ready, prepared_move_to_the_standby_gets_ready], keep_logs_and_clean)
+play([standby_is_promoted, standby_changes_after_its_audit, standby_crashes_under_bulk, evacuation_is_returned, ready_move_has_every_write, prepared_move_gets_ready, prepared_move_to_the_standby_gets_ready], keep_logs_and_clean)

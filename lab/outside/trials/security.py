@@ -62,8 +62,11 @@ def roles(_):
         for method in methods:
             for role, tls in certificates.items():
                 if not may(role, method, path):
-                    status, body = api(tls, method.upper(), filled, None if method in ('get', 'delete') else {}, timeout=10)
-                    judge(93, status in (0, 401, 403), f'{method} {filled} as {role} gave {status}: {str(body)[:100]}')
+                    # Cinder may use the snapshots of volumes, so its requests must name what they are about.
+                    names_subject = role == 'cinder' and path in ('/v1/snapshots', '/v1/snapshots/delete', '/v1/snapshots/revert')
+                    for sent in [dict(of=of, name='none') for of in (dict(disk='db'), dict(vm='none'))] if names_subject else [None if method in ('get', 'delete') else {}]:
+                        status, body = api(tls, method.upper(), filled, sent, timeout=10)
+                        judge(93, status in (0, 401, 403), f'{method} {filled} as {role} gave {status}: {str(body)[:100]}')
     assert api(VIEWER, 'GET', '/v1/disks')[0] == 200
     for role in 'viewer', 'host', 'libvirt', 'cinder', 'nova', 'bridge': judge(93, not opens(export('ash', 'follow/db', certificates[role])), f'a {role} opened a disk')
 

@@ -366,9 +366,7 @@ impl World {
     fn act(&mut self, action: Action, peer: Peer, host: Option<Peer>) {
         let owner = Arc::clone(&self.owner.volume);
         match action {
-            Action::Write => {
-                self.submit_write(&self.guest.random_write());
-            }
+            Action::Write => self.write_at_random(),
             Action::Flush => {
                 self.flush();
             }
@@ -556,7 +554,7 @@ impl World {
     }
 
     /// Repairs the device, and restarts the host if the device's faults have harmed its copy.
-    fn repair(&mut self, host: Option<Peer>) {
+    pub fn repair(&mut self, host: Option<Peer>) {
         self.disk(host).heal();
         refill(&self.host(host).reserve);
         if self.host(host).has_failed() {

@@ -1,4 +1,4 @@
-//! A tenant who overwrites a small disk of its own, and reverts it while that is moved or promoted.
+//! A tenant who overwrites a small disk of its own, and reverts it while that is moved, promoted or grown.
 //!
 //! The other checks take it that no write is ever undone, so these disks have no history but their [`Revert`]s.
 
@@ -82,6 +82,11 @@ impl Tenant<'_> {
         self.submit(host, writes.collect()).map(drop)
     }
 
+    fn grow(&self, factor: u64) -> Result<()> {
+        let size = (factor * SMALLEST_DISK_BYTES).to_string();
+        self.run(&["disk", "resize"], &["--size", &size])
+    }
+
     fn revert(&self, random: &mut Rng) -> Result<()> {
         let (harness, start) = (self.harness, self.harness.now());
         let disk = &self.subject.name;
@@ -92,6 +97,9 @@ impl Tenant<'_> {
         }
         self.overwrite(host, 0)?;
         self.run(&["snapshot", "create"], &["--name", "old"])?;
+        if random.bool() {
+            may_fail(self.grow(2));
+        }
         self.overwrite(host, 1)?;
         self.run(&["disk", "limit"], &["--bandwidth", "2MB"])?;
 
@@ -123,9 +131,10 @@ impl Tenant<'_> {
                 Ok(revert.is_finished() || shown.other.contains_key("reverting_to"))
             })?;
             if !revert.is_finished() {
-                may_fail(match random.bool() {
-                    true => self.run(&["move", "start"], &["--to", other]),
-                    false => self.run(&["standby", "promote"], &[]),
+                may_fail(match random.u8(..5) {
+                    0 | 1 => self.run(&["move", "start"], &["--to", other]),
+                    2 | 3 => self.run(&["standby", "promote"], &[]),
+                    _ => self.grow(3),
                 });
                 may_fail(look(false));
             }

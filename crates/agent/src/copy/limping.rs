@@ -8,14 +8,12 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_mirror::{BUSY_BYTES_PER_SECOND, LATE_AFTER, Lateness};
+use tidewater_mirror::{LATE_AFTER, Lateness, SATURATED_BYTES_PER_SECOND};
 
 /// A standby may take this many times as long as a durable write on the owner's own drive.
-const SLOWER_MAX: u32 = 10;
+pub(super) const SLOWER_MAX: u32 = 10;
 /// A standby limps once guests have been held for this much more than half of the time. That takes at least 6 s.
 const HELD_MAX: Duration = Duration::from_secs(3);
-/// A guest that gets this much through, although it is held at times, is saturating its standby.
-const SATURATED_BYTES_PER_SECOND: u64 = 8 * BUSY_BYTES_PER_SECOND;
 /// A standby stops limping once it has earned this much credit, at a second for each second in which it was sound.
 const PROBATION: Duration = Duration::from_secs(10);
 /// The credit that is needed once a packet has been lost. Most looks at a lossy path see no loss.

@@ -139,18 +139,25 @@ async fn fetch_from(
             && is_newest_point
             && !copy.volume.differences().get().contains(&other.copy)
             && applies_staged(&copy.volume).await;
-        for (&block, mut data) in wanted.iter().zip(found) {
-            let repair = move |sums: &Checksums| {
+        let lent = Vec::from_iter(wanted.iter().copied().zip(found));
+        let repair = move |sums: &Checksums| {
+            let (mut repaired, mut others) = (Vec::new(), Vec::new());
+            let sorted = lent.into_iter().try_for_each(|(block, mut data)| {
                 if is_current && sums.accept_current(block, &data, may_replace)? {
-                    return Ok(true);
+                    repaired.push(block);
+                } else {
+                    sums.add_overwritten(block, &mut data)?;
+                    others.push((block, data.into()));
                 }
-                sums.add_overwritten(block, &mut data)?;
-                sums.repair(block, data.into())
-            };
-            if run(sums, repair).await? {
-                let offset = block * BLOCK_BYTES;
-                tracing::warn!(parent: copy.span(), offset, from = %other.host, "repaired a damaged block");
-            }
+                Ok(())
+            });
+            // A block that cannot be read must not keep the earlier ones from being repaired.
+            repaired.extend(sums.repair_all(others)?);
+            sorted.map(|()| repaired)
+        };
+        for block in run(sums, repair).await? {
+            let offset = block * BLOCK_BYTES;
+            tracing::warn!(parent: copy.span(), offset, from = %other.host, "repaired a damaged block");
         }
     }
     Ok(())

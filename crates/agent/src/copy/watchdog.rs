@@ -1,6 +1,6 @@
-//! Finds out whether a replica that keeps a guest waiting has gone, hangs or limps, or whether both hosts are merely busy.
+//! Finds out whether a replica that keeps a guest waiting has gone, hangs, crawls or limps, or whether both hosts are merely busy.
 //!
-//! Either verdict only makes the stream count as lost, as a longer silence would. Guests go on waiting until the registry
+//! Each verdict only makes the stream count as lost, as a longer silence would. Guests go on waiting until the registry
 //! has given the owner a new epoch, so a wrong verdict costs no right answer. Nothing runs here while no guest is held up.
 
 use std::convert::Infallible;
@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
-use super::limping::{Judge, Look};
+use super::limping::{Judge, Look, SLOWER_MAX};
 use crate::peer::handshake::{PeerRequest, dial, knock};
 
 /// Time is counted in sleeps of this length, so that a pause of this host is not taken for the replica's silence.
@@ -30,6 +30,12 @@ const AFTER_OWN_DRIVE: Duration = Duration::from_millis(250);
 const FOR_DRIVE: Duration = Duration::from_millis(150);
 /// A host also has this many round trips, for TCP, TLS and the answer itself.
 const ROUND_TRIPS: u32 = 4;
+/// A standby whose drive crawls may hold its guests for this long, of which its drive is tried for at least the second
+/// time. The compare-and-swap after that keeps a guest's wait under a second.
+const HOLD_MAX: Duration = Duration::from_millis(700);
+const CRAWL_TRIAL_MIN: Duration = Duration::from_millis(400);
+/// It then stays out until its drive is prompt, or for this many trials, by when the judge of limping has had its 6 s.
+const CRAWL_TRIALS_MAX: usize = 20;
 /// How often a standby that has been late is judged.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -54,7 +60,7 @@ pub(super) struct News {
 async fn sleep_while_running(time: Duration) -> Duration {
     let mut longest = Duration::ZERO;
     for _ in 0..time.as_millis() / TICK.as_millis() {
-        let began = Instant::now();
+        let began = tokio::time::Instant::now();
         sleep(TICK).await;
         longest = longest.max(began.elapsed().saturating_sub(TICK));
     }
@@ -98,10 +104,50 @@ async fn until_overdue<Trial: Future<Output = Option<Duration>>>(
     }
 }
 
+/// Tries a replica's drive again and again for `time`, and returns whether it *crawls*: no trial was as quick as the judge of
+/// limping allows. `time_excuses` times the owner's own drive, and an answer that needs no drive. It is called before and
+/// after the trials, because two hosts that share storage slow down together.
+async fn crawls<Excuses: Future<Output = (Option<Duration>, Option<Duration>)>, Trial: Future>(
+    time: Duration,
+    time_excuses: impl Fn() -> Excuses,
+    try_drive: impl Fn() -> Trial,
+) -> bool {
+    let allowed_time = || async {
+        let (own_drive, answer) = time_excuses().await;
+        Some(LATE_AFTER.max(SLOWER_MAX * own_drive?) + answer?)
+    };
+    let began = tokio::time::Instant::now();
+    let Some(allowed) = allowed_time().await else {
+        return false;
+    };
+    let time = time.saturating_sub(began.elapsed());
+    if allowed > time {
+        // Trials could show nothing, and would take much of two slow drives' time.
+        sleep(allowed).await;
+        return false;
+    }
+    let (began, mut quickest) = (tokio::time::Instant::now(), Duration::MAX);
+    let trials = async {
+        while quickest >= allowed {
+            let began = tokio::time::Instant::now();
+            try_drive().await;
+            quickest = quickest.min(began.elapsed());
+        }
+    };
+    let own_pause = tokio::select! {
+        biased;
+        () = trials => return false,
+        own_pause = sleep_while_running(time) => own_pause,
+    };
+    let quickest = quickest.min(began.elapsed());
+    (allowed_time().await).is_some_and(|later| quickest >= allowed.max(later) + 2 * own_pause)
+}
+
 impl ReplicaWatchdog<'_> {
     pub(super) async fn keep(&self) -> Infallible {
         tokio::select! {
             never = self.watch_silences() => never,
+            never = self.watch_holds() => never,
             never = self.watch_lapses() => never,
             never = self.watch_lateness() => never,
         }
@@ -157,6 +203,38 @@ impl ReplicaWatchdog<'_> {
             }
         }
         pending().await
+    }
+
+    /// Gives up a sync standby that keeps answering, but holds its guests without a break because its drive crawls.
+    async fn watch_holds(&self) -> Infallible {
+        // An earlier watchdog may have been dropped while it kept the standby out.
+        self.mirror.set_crawling(false);
+        loop {
+            let since = self.mirror.await_hold().await;
+            let time = (HOLD_MAX.saturating_sub(since.elapsed())).max(CRAWL_TRIAL_MIN);
+            let crawls = tokio::select! {
+                biased;
+                () = self.mirror.await_relief(since) => continue,
+                crawls = Box::pin(self.crawls(time)) => crawls,
+            };
+            if !crawls {
+                sleep(BEFORE_OWN_DRIVE).await;
+                continue;
+            }
+            tracing::warn!("the standby's drive crawls, so the stream counts as lost");
+            self.mirror.set_crawling(true);
+            for _ in 0..CRAWL_TRIALS_MAX {
+                if !Box::pin(self.crawls(CRAWL_TRIAL_MIN)).await {
+                    break;
+                }
+            }
+            self.mirror.set_crawling(false);
+        }
+    }
+
+    async fn crawls(&self, time: Duration) -> bool {
+        let excuses = || async { tokio::join!(self.time_own_drive(), self.time_answer()) };
+        self.may_limp() && crawls(time, excuses, || self.try_replicas_drive()).await
     }
 
     /// Notices each time that waiting guests have to give the standby up, whichever timeout has ended their wait.
@@ -309,5 +387,29 @@ mod tests {
         assert_eq!(verdict(true, &[110, 2]).await, Some(("drive", 662)));
         assert_eq!(verdict(true, &[110]).await, None);
         assert_eq!(verdict(false, &[110]).await, Some(("host", 510)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_drive_crawls_only_if_no_trial_is_prompt_and_neither_the_owners_drive_nor_the_path_is_slow()
+     {
+        let crawls = async |trials: &[u64], own_drive: [u64; 2], answer| {
+            let trials = parking_lot::Mutex::new(trials.iter().cycle());
+            let own_drive = parking_lot::Mutex::new(own_drive.into_iter());
+            let try_drive = || sleep(Duration::from_millis(*trials.lock().next().unwrap()));
+            let times = || {
+                (
+                    own_drive.lock().next().map(Duration::from_millis),
+                    Some(Duration::from_millis(answer)),
+                )
+            };
+            crawls(CRAWL_TRIAL_MIN, || std::future::ready(times()), try_drive).await
+        };
+        assert!(crawls(&[170], [1, 1], 1).await);
+        assert!(crawls(&[9000], [1, 1], 1).await);
+        assert!(!crawls(&[170, 20], [1, 1], 1).await);
+        assert!(!crawls(&[170], [20, 1], 1).await);
+        assert!(!crawls(&[170], [1, 20], 1).await);
+        assert!(!crawls(&[170], [1, 1], 150).await);
+        assert!(!crawls(&[], [170, 170], 1).await, "it is not even tried");
     }
 }

@@ -16,6 +16,7 @@ mod one_disk;
 mod own_copy;
 pub(crate) mod owner_proxy;
 pub(crate) mod remote_clients;
+mod reverts_seen;
 mod runs;
 pub(crate) mod second_writers;
 mod silence;

@@ -401,6 +401,8 @@ impl Exports {
                 ))
             })?;
             proxy.grow(stated.size_bytes);
+        } else {
+            proxy.note_reverts();
         }
         Ok((proxy, presence))
     }

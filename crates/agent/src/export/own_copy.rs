@@ -8,6 +8,7 @@ use tidewater_ownership::DiskId;
 use tidewater_ownership::Requester;
 use tokio_util::sync::CancellationToken;
 
+use super::reverts_seen::RevertsSeen;
 use super::second_writers::{Answer, Seat};
 use crate::copy::LocalCopy;
 
@@ -20,6 +21,7 @@ pub(crate) struct OwnCopy {
     outlasts_migration: bool,
     requester: Requester,
     seat: OnceLock<Arc<Seat>>,
+    reverts_seen: RevertsSeen,
     hung_up: CancellationToken,
 }
 
@@ -34,16 +36,33 @@ impl OwnCopy {
             outlasts_migration: false,
             requester,
             seat: OnceLock::new(),
+            reverts_seen: RevertsSeen::default(),
             hung_up: CancellationToken::new(),
         }
     }
 
     /// Returns the device of a plain export, whose guest has nothing else that would find the copy again.
     pub(super) fn for_plain_export(copy: Arc<LocalCopy>) -> Self {
-        Self {
+        // A copy that has yet to open may not have heard of the last revert.
+        let has_opened = copy.has_opened();
+        let device = Self {
             outlasts_migration: true,
             ..Self::new(copy, Requester::Plain)
+        };
+        if has_opened {
+            device.note_reverts();
         }
+        device
+    }
+
+    /// Ties a plain client to the disk's present number of reverts, and returns that. Other requesters get zero.
+    pub(crate) fn note_reverts(&self) -> u32 {
+        let reverts = match self.requester {
+            Requester::Plain => self.copy.lock().volume.gate().reverts(),
+            _ => 0,
+        };
+        self.reverts_seen.note(reverts);
+        reverts
     }
 
     /// Names the client, if it uses a plain export. This must be done before the first write.
@@ -65,6 +84,7 @@ impl OwnCopy {
             let decided = self.hung_up.run_until_cancelled(copy.ownership());
             Box::pin(decided).await.flatten().ok_or(Error::NotOwner)?;
         }
+        (self.reverts_seen).check(self.requester, || copy.volume.gate().reverts())?;
         self.seat
             .get()
             .map_or(Ok(()), |seat| seat.admit(copy, &request))?;

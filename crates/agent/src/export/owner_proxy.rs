@@ -37,7 +37,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::connections::{Client as Guest, Group};
 use super::own_copy::OwnCopy;
-use super::second_writers::{Answer, SILENCE_MAX, Seat};
+use super::reverts_seen::RevertsSeen;
+use super::second_writers::{Answer, SILENCE_MAX, Seat, unsure};
 use super::silence::{Outstanding, SocketWatch};
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::copy::LocalCopy;
@@ -82,6 +83,7 @@ pub(crate) struct OwnerProxy {
     /// The period without lost writes that the guest relies on. It is the one that was current when
     /// the guest connected, unless a reconnecting guest named an earlier one.
     write_session: WriteSession,
+    reverts_seen: RevertsSeen,
     requester: Requester,
     group: Arc<Group>,
     cert_proof: Option<ClientCertProof>,
@@ -100,8 +102,10 @@ pub(crate) struct OwnerProxy {
     is_served: AtomicBool,
     /// Whether a plain write is likely to be refused, because the last one was, or the disk was attached when the guest came.
     expects_refusal: AtomicBool,
-    /// Held by the write that asks the owner whether that is still so.
-    asking: tokio::sync::Mutex<()>,
+    /// Held by the write that asks the owner whether that is still so. It has the number of the last question to which the owner said yes.
+    asking: tokio::sync::Mutex<u64>,
+    /// How many of those questions have been begun.
+    questions: AtomicU64,
     /// Each write holds a reference to this until it has ended.
     writes: Arc<()>,
     /// The owner when the guest connected.
@@ -147,12 +151,21 @@ impl Route {
         let (Self::Local(_, since) | Self::Remote(_, since)) = self;
         *since
     }
+
+    /// Returns the count of the latest revert that the owner knows of. A remote one ends the route at the next.
+    fn reverts(&self) -> u32 {
+        match self {
+            Self::Local(copy, _) => copy.volume.gate().reverts(),
+            Self::Remote(remote, _) => remote.reverts,
+        }
+    }
 }
 
 /// An NBD connection to an owner on another host.
 #[derive(Debug)]
 struct Remote {
     owner: CopyId,
+    reverts: u32,
     session_number: u64,
     /// The owner lets in a write on this connection only while this is valid.
     ticket: Option<Ticket>,
@@ -200,6 +213,7 @@ impl OwnerProxy {
             size_bytes: size_bytes.into(),
             stated_size_bytes: 0.into(),
             write_session,
+            reverts_seen: RevertsSeen::default(),
             requester,
             group,
             cert_proof: None,
@@ -212,6 +226,7 @@ impl OwnerProxy {
             is_served: false.into(),
             expects_refusal: is_attached.into(),
             asking: Default::default(),
+            questions: 0.into(),
             writes: Arc::default(),
             first_owner,
             forbidden_warning: Once::new(),
@@ -229,6 +244,12 @@ impl OwnerProxy {
 
     pub(super) fn requester(&self) -> Requester {
         self.requester
+    }
+
+    /// Ties a plain client to the record's number of reverts, which must be current. Otherwise its first route does that.
+    pub(super) fn note_reverts(&self) {
+        let revert = self.record().attachments.revert().copied();
+        self.reverts_seen.note(revert.map_or(0, |it| it.count));
     }
 
     /// Names the guest, whose signs of life the owner needs if it uses a plain export.
@@ -268,19 +289,30 @@ impl OwnerProxy {
 
     /// Returns what keeps a plain write from being forwarded, if anything. One that is sent and gets no answer may have landed,
     /// and can then only be failed. So one that is likely to be refused is not sent while the owner says that the disk is attached.
+    ///
+    /// Each question takes a new connection. So one answer serves all the writes that came before it was asked for, and none that
+    /// came later, since the disk may have been detached in between.
     async fn foresee_refusal(&self, tries_left: &mut u8) -> Option<Error> {
         let may_ask =
             self.ticket().is_none() && self.host.context.has_version(Version::ONE_PLAIN_WRITER);
         let seat = self.seat.get().filter(|_| may_ask && *tries_left > 0)?;
-        let _asking = self.asking.lock().await;
+        let earlier_questions = self.questions.load(Ordering::SeqCst);
+        let mut confirmed = self.asking.lock().await;
         self.expects_refusal.load(Ordering::Relaxed).then_some(())?;
+        if *confirmed > earlier_questions {
+            return Some(Error::ReadOnly);
+        }
+        let question = self.questions.fetch_add(1, Ordering::SeqCst) + 1;
         match self
             .hung_up
             .run_until_cancelled(self.ask_remote(seat))
             .await
             .flatten()
         {
-            Some(None) => Some(Error::ReadOnly),
+            Some(None) => {
+                *confirmed = question;
+                Some(Error::ReadOnly)
+            }
             Some(Some(_)) => {
                 self.expects_refusal.store(false, Ordering::Relaxed);
                 None
@@ -457,6 +489,7 @@ impl OwnerProxy {
             match found {
                 Some((route, _)) if route.no_loss_since() > self.write_session.since => break,
                 Some((route, stamp)) => {
+                    self.reverts_seen.note(route.reverts());
                     let before = std::mem::replace(&mut *self.stamp.lock(), stamp);
                     let has_seen_all = matches!(route, Route::Local(..))
                         && tried.copy == self.first_owner
@@ -574,7 +607,7 @@ impl OwnerProxy {
             Err(_) => search.note_failure(&owner.host),
             Ok(_) => {}
         }
-        let (connection, no_loss_since) = match dialled {
+        let (connection, no_loss_since, reverts) = match dialled {
             Ok((
                 connection,
                 PeerResponse::Forward {
@@ -582,7 +615,16 @@ impl OwnerProxy {
                     size_bytes,
                 },
                 _,
-            )) if self.accepts_size(size_bytes) => (connection, no_loss_since),
+            )) if self.accepts_size(size_bytes) => (connection, no_loss_since, 0),
+            Ok((
+                connection,
+                PeerResponse::ForwardReverted {
+                    no_loss_since,
+                    size_bytes,
+                    reverts,
+                },
+                _,
+            )) if self.accepts_size(size_bytes) => (connection, no_loss_since, reverts),
             Ok((_, PeerResponse::Moved(redirect), _)) if redirect.epoch > owner.epoch => {
                 *self.redirect.lock() = Some(redirect);
                 return None;
@@ -622,6 +664,7 @@ impl OwnerProxy {
         ));
         let remote = Remote {
             owner: owner.copy,
+            reverts,
             session_number,
             ticket,
             pacer: Pacer::new(context, &owner.host, overhead(&connection))
@@ -787,6 +830,9 @@ impl BlockDevice for OwnerProxy {
         let mut search = None;
         let _write = request.is_write().then(|| Arc::clone(&self.writes));
         let refusal = loop {
+            if let Some(route) = &route {
+                self.reverts_seen.check(requester, || route.reverts())?;
+            }
             let routed_at = ConnectionNumber(self.routed_at.load(Ordering::SeqCst));
             if let Some(guest) = self.plain_guest.get()
                 && request.is_write()
@@ -879,9 +925,8 @@ impl BlockDevice for OwnerProxy {
             }
         };
         (self.expects_refusal).fetch_or(refusal == Error::ReadOnly, Ordering::Relaxed);
-        // A refusal promises that the write never landed, but an earlier try may have.
         Err(if may_have_landed && request.is_write() {
-            Error::Io(refusal.to_string())
+            unsure(refusal)
         } else {
             refusal
         })

@@ -17,8 +17,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tidewater_api::agent::this_boot;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_ownership::{
-    ClientAddress, CopyLocation, Epoch, HostName, PlainClient, PlainPeriod, PlainWriter, Rivalry,
-    Ticket, Tickets, WRITER_LINGER,
+    ClientAddress, CopyLocation, Epoch, HandoffAbort, HostName, PlainClient, PlainPeriod,
+    PlainWriter, Rivalry, Ticket, Tickets, WRITER_LINGER,
 };
 use tidewater_version::Version;
 use tokio::sync::{OnceCell, OwnedMutexGuard};
@@ -229,32 +229,55 @@ fn answer_from(group: &Group, copy: &LocalCopy, client: &PlainClient) -> Option<
 }
 
 /// Has a handoff's destination keep the writer's place. Without that, another address may be first to reach it.
-pub(crate) async fn hand_over(copy: &LocalCopy, to: &CopyLocation) {
-    let writer = |group: &Arc<Group>| group.writers.lock().rule.bequeath(Instant::now());
-    if let Some((client, time)) = copy.plain_group.get().and_then(writer) {
-        tell(copy, to, PeerRequest::InheritWriter(client, time)).await;
+/// So while one waits, the handoff goes on only once the destination has answered.
+pub(crate) async fn hand_over(copy: &LocalCopy, to: &CopyLocation) -> Result<(), HandoffAbort> {
+    let Some(group) = copy.plain_group.get() else {
+        return Ok(());
+    };
+    let Some((client, time)) = group.writers.lock().rule.bequeath(Instant::now()) else {
+        return Ok(());
+    };
+    let told = tell(copy, to, PeerRequest::InheritWriter(client, time));
+    let told = timeout(ASK_INTERVAL * 4, told).await;
+    match group.writers.lock().rule.has_waiters(Instant::now()) {
+        true => told.unwrap_or(Err(HandoffAbort::StreamEnded)),
+        false => Ok(()),
     }
 }
 
 /// Passes the tickets on to a handoff's destination, without which it fails the writes that wait. The gate must be
-/// closed for good in the copy's epoch.
-pub(crate) async fn hand_over_tickets(copy: &LocalCopy, to: &CopyLocation) {
+/// closed for good in the copy's epoch. If the handoff is given up instead, they stay valid here.
+pub(crate) async fn hand_over_tickets(
+    copy: &LocalCopy,
+    to: &CopyLocation,
+) -> Result<(), HandoffAbort> {
     let end = |group: &Arc<Group>| group.writers.lock().rule.end(period(copy), Instant::now());
-    if let Some(tickets) = copy.plain_group.get().and_then(end) {
-        tell(copy, to, PeerRequest::InheritTickets(tickets)).await;
+    match copy.plain_group.get().and_then(end) {
+        Some(tickets) => tell(copy, to, PeerRequest::InheritTickets(tickets)).await,
+        None => Ok(()),
     }
 }
 
-async fn tell(copy: &LocalCopy, to: &CopyLocation, request: PeerRequest) {
-    if copy.context.has_version(Version::ONE_PLAIN_WRITER) {
-        let hello = PeerHello {
-            disk: copy.volume.identity().disk,
-            copy: to.copy,
-            request,
-        };
-        timeout(ASK_INTERVAL * 4, dial(&copy.context, to, &hello))
-            .await
-            .ok();
+/// Fails if the destination gives no answer. One that refuses would do so at every attempt.
+async fn tell(
+    copy: &LocalCopy,
+    to: &CopyLocation,
+    request: PeerRequest,
+) -> Result<(), HandoffAbort> {
+    if !copy.context.has_version(Version::ONE_PLAIN_WRITER) {
+        return Ok(());
+    }
+    let hello = PeerHello {
+        disk: copy.volume.identity().disk,
+        copy: to.copy,
+        request,
+    };
+    match dial(&copy.context, to, &hello).await {
+        Err(error) if !error.is_refusal() && !error.is_forbidden() => {
+            tracing::info!(%error, "the destination has not been told who writes to the disk");
+            Err(HandoffAbort::StreamEnded)
+        }
+        _ => Ok(()),
     }
 }
 
@@ -268,6 +291,11 @@ pub(crate) fn inherit_tickets(host: &Host, copy: &LocalCopy, tickets: Tickets) {
     // The epoch is read under the lock, so that no write in a later one has been noted.
     let mut writers = plain_group(host, copy).writers.lock();
     (writers.rule).inherit_tickets(tickets, copy.volume.epochs().won, Instant::now());
+}
+
+/// The error for a write that has met `refusal`, after a try that may have landed. A refusal promises that none has.
+pub(super) fn unsure(refusal: Error) -> Error {
+    Error::Io(refusal.to_string())
 }
 
 /// How a wait for another address has ended.
@@ -336,12 +364,21 @@ impl Queue {
             return send().await;
         };
         let (mut wait, mut turns) = (open_wait(&self.wait.lock()), 0);
-        let mut last_turn = None;
+        let (mut last_turn, mut may_have_landed) = (None, false);
         loop {
             // A new write joins those that wait.
             if last_turn.is_some() || wait.is_none() {
+                let sent_at = Instant::now();
                 let reply = send().await;
-                if reply != Err(Error::ReadOnly) || last_turn == Some(Turn::NoRival) {
+                // A try that had landed would have kept the place for this long. So a quicker refusal, after a handoff has cut
+                // the first answer off, is from an earlier rival. The write waits for that, but is never said not to have landed.
+                let is_unsure = matches!(reply, Err(Error::Io(_)))
+                    && reply == Err(unsure(Error::ReadOnly))
+                    && sent_at.elapsed() < WRITER_LINGER;
+                may_have_landed |= is_unsure;
+                if is_unsure {
+                    tracing::info!("a write that had no answer has been refused by the next owner");
+                } else if reply != Err(Error::ReadOnly) || last_turn == Some(Turn::NoRival) {
                     return reply;
                 }
             }
@@ -350,8 +387,12 @@ impl Queue {
             last_turn = Box::pin(self.hung_up.run_until_cancelled(turn)).await;
             wait.is_closed.store(true, Ordering::Relaxed);
             match last_turn {
+                Some(Turn::NoRival) if may_have_landed => return Err(unsure(Error::ReadOnly)),
                 Some(Turn::Free | Turn::NoRival) => {}
                 Some(Turn::Overtaken) => {
+                    tracing::info!(
+                        "a write that has waited fails, because another may have come after it"
+                    );
                     return Err(Error::Io(
                         "a client at another address is writing to this disk".into(),
                     ));

@@ -302,6 +302,15 @@ pub enum PeerResponse {
     Blocks(Vec<Vec<u8>>),
     /// The copy's latest epoch and what keeps the client from writing, unless the copy takes no plain writes at all.
     Rivalry(Option<(Epoch, Rivalry)>),
+    /// The same as [`PeerResponse::Forward`], for a plain client of a disk that has ever been reverted.
+    ForwardReverted {
+        /// The epoch since which no acknowledged write can have been lost.
+        no_loss_since: Epoch,
+        /// The size of the owner's copy.
+        size_bytes: u64,
+        /// The count of the latest revert.
+        reverts: u32,
+    },
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its

@@ -65,10 +65,6 @@ pub(super) async fn forward(
             () = owner.await_local_role(|role| role.has_session_after(no_loss_since)) => {}
         }
     };
-    let response = PeerResponse::Forward {
-        no_loss_since,
-        size_bytes: copy.volume.size_bytes(),
-    };
     let drive = copy.thread_group;
     let requester = open.session.requester;
     let disk = copy.volume.identity().disk;
@@ -76,6 +72,18 @@ pub(super) async fn forward(
     let pacer = pacer.for_guests_of(disk, &open.disk);
     let socket = Arc::new(connection.as_fd().try_clone_to_owned()?);
     let device = OwnCopy::new(Arc::clone(&copy), requester);
+    let size_bytes = copy.volume.size_bytes();
+    let response = match device.note_reverts() {
+        0 => PeerResponse::Forward {
+            no_loss_since,
+            size_bytes,
+        },
+        reverts => PeerResponse::ForwardReverted {
+            no_loss_since,
+            size_bytes,
+            reverts,
+        },
+    };
     if let Some(Relay {
         address: Some(address),
         has_written,

@@ -49,6 +49,9 @@ pub struct Loss {
     /// It loses the writes after this moment on its old owner's clock. That is the standby's recovery point, and does not change.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub point_taken_at: Option<Timestamp>,
+    /// Whether the standby lacks the end of a revert, which it will finish before a guest can start. It is false once that has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub repeats_revert: bool,
 }
 
 /// Lets standbys that may lack flushed writes take over from a host that is down.

@@ -127,6 +127,8 @@ pub enum AlertKind {
     BackupOverdue,
     /// A disk's owner or standby lacks one of its snapshots.
     SnapshotLost,
+    /// Some of a host's disks have missed a whole period of their schedules of snapshots.
+    SnapshotOverdue,
 }
 
 impl AlertKind {
@@ -172,6 +174,7 @@ impl AlertKind {
         Self::SecondWriter,
         Self::BackupOverdue,
         Self::SnapshotLost,
+        Self::SnapshotOverdue,
     ];
 }
 

@@ -104,7 +104,7 @@ pub struct HostStatus {
     pub copies: HashMap<CopyId, CopyReport>,
     /// The copies that may need an alert or a roll call. The list saves scanning all copies.
     pub troubled: Vec<CopyId>,
-    /// The copies that lack snapshots which their records list, or hold some that those have forgotten.
+    /// The copies that lack snapshots which their records list, have damaged ones, or hold some that those have forgotten.
     pub snapshot_troubles: Vec<CopyId>,
     pub differing: Vec<DifferingReplica>,
     pub moves: HashMap<MoveId, MoveReport>,
@@ -191,8 +191,15 @@ impl HostStatus {
                 || (copy.is_in_doubt && copy.state != CopyState::Stale)
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
         });
-        let snapshot_troubles = (copies.values())
-            .filter(|it| !it.snapshots.lost.is_empty() || !it.snapshots.forgotten.is_empty());
+        let snapshot_troubles = (copies.values()).filter(|it| {
+            let tidewater_ownership::SnapshotReport {
+                lost,
+                forgotten,
+                damaged,
+                ..
+            } = &it.snapshots;
+            !(lost.is_empty() && forgotten.is_empty() && damaged.is_empty())
+        });
         Self {
             snapshot_troubles: snapshot_troubles.map(|copy| copy.copy).collect(),
             received,

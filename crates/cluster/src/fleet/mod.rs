@@ -2,7 +2,7 @@
 //! that.
 //!
 //! None of it is written to the registry with each report, so 2,000 hosts can each report every
-//! second. A new leader starts with none, and has it back after one round of reports.
+//! second. A new leader has it back after one round of reports, which a large fleet sends during the election.
 
 mod activities;
 mod attention;
@@ -106,7 +106,7 @@ pub struct Fleet {
     clock: u64,
     /// The zero of that clock.
     started: Instant,
-    /// The time to which a test has set that clock, which then stands still.
+    /// The time at which that clock stands still, in a test or before its term.
     set_time: Option<Duration>,
     /// Since when this process has been able to receive reports without interruption.
     pub listening_since: Seconds,
@@ -163,6 +163,8 @@ pub struct Fleet {
     to_recheck: imbl::HashSet<HostName>,
     /// The disks that may have a standby whose first high-water mark has yet to be stored.
     pub unmarked: OrdSet<DiskId>,
+    /// Why the last scheduled snapshot has failed, by the first disk of its schedule.
+    pub snapshot_failures: HashMap<DiskId, String>,
     /// The one-off tasks in each host's orders, by their id.
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
     /// What the bridge has reported of OpenStack's Nova.
@@ -337,6 +339,7 @@ impl Fleet {
             seeding_paces: HashMap::new(),
             high_water_marks: Table::default(),
             to_recheck: imbl::HashSet::new(),
+            snapshot_failures: HashMap::new(),
             host_tasks: HashMap::new(),
             cloud: Shared::default(),
             libvirt: Table::default(),
@@ -364,13 +367,7 @@ impl Fleet {
     /// those that the history leaves open.
     pub fn renewed(&self, old: &Catalog, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
-        fleet.events.inherit(&self.events, catalog);
-        fleet.alerts = event_log::open_alerts(catalog, &fleet.events).into();
-        // Before version 11, a leader left its predecessor's alerts open for good. So they end unless they are found again.
-        let mut versions = catalog.hosts.values().map(|it| it.protocol_version);
-        if catalog.hosts.is_empty() || !versions.all(|it| it.needs_a_stop()) {
-            *fleet.unchecked_alerts = fleet.alerts.keys().cloned().collect();
-        }
+        fleet.inherit_alerts(self, catalog);
         fleet.control_plane = self.control_plane.unprobed().into();
         fleet.health = Judge::new(self.health.patience).into();
         let copies = catalog.disks.values().flat_map(|record| record.copies());
@@ -389,6 +386,28 @@ impl Fleet {
                 .unwrap_or_default();
         }
         fleet
+    }
+
+    fn inherit_alerts(&mut self, former: &Self, catalog: &Catalog) {
+        self.events.inherit(&former.events, catalog);
+        self.alerts = event_log::open_alerts(catalog, &self.events).into();
+        // Before version 11, a leader left its predecessor's alerts open for good. So they end unless they are found again.
+        let mut versions = catalog.hosts.values().map(|it| it.protocol_version);
+        if catalog.hosts.is_empty() || !versions.all(|it| it.needs_a_stop()) {
+            *self.unchecked_alerts = self.alerts.keys().cloned().collect();
+        }
+    }
+
+    /// Makes all that a new fleet learns before [`Fleet::begin_term`] count as learnt in its term's first instant.
+    pub fn stop_clock_at_zero(&mut self) {
+        self.set_time = Some(Duration::ZERO);
+    }
+
+    /// Starts that clock, as this fleet replaces `former`. The history is read again, since the last leader may have added to it.
+    pub fn begin_term(&mut self, former: &Self, catalog: &Catalog) {
+        self.events = EventLog::new(self.clock, catalog);
+        self.inherit_alerts(former, catalog);
+        (self.started, self.set_time) = (Instant::now(), None);
     }
 
     /// Drops the progress of the moves that ended more than [`FINAL_STATS_TIMEOUT`] ago.
@@ -499,6 +518,11 @@ impl Fleet {
                 .as_secs_f64()
                 .min(now),
         )
+    }
+
+    /// Whether as many hosts have sent this leader a report that it could date as are registered.
+    pub fn has_heard_all(&self) -> bool {
+        self.first_dated.0 >= self.attention.host_count()
     }
 
     /// Whether a large fleet's first reports to this leader are still coming in, so that a missing one means little.

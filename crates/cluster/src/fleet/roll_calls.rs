@@ -8,13 +8,14 @@ use tidewater_ownership::{CopyLocation, DiskId, HostName};
 use tidewater_registry::Revision;
 
 use super::host_status::{HostStatus, Seconds};
+use crate::shared::Table;
 use crate::store::Catalog;
 
 /// The soft state of all roll calls.
 #[derive(Clone, Debug, Default)]
 pub struct RollCalls {
     /// Every reported copy, by disk, whether or not a record names it.
-    copies: HashMap<DiskId, Vec<CopyLocation>>,
+    copies: Table<DiskId, Vec<CopyLocation>>,
     /// The disks with a reported copy that their records do not account for. Each gets a roll call.
     pub unaccounted: OrdSet<DiskId>,
     /// The latest state of the registry that any host has seen, since this was last checked.
@@ -67,7 +68,7 @@ impl RollCalls {
                 copy: copy.copy,
             };
             if !self.copies_of(copy.disk).any(|known| *known == location) {
-                self.copies.entry(copy.disk).or_default().push(location);
+                self.copies.entry(&copy.disk).push(location);
             }
             let is_accounted_for = catalog.disks.get(&copy.disk).is_some_and(|record| {
                 record.role(copy.copy).is_some()

@@ -29,6 +29,7 @@ pub(super) fn route_to(method: &Method, path: &str) -> RouteTo {
     match segments(path)[..] {
         ["v1", "agents", _, "swap" | "claims"]
         | ["v1", "disks", _, "location"]
+        | ["v1", "relayed", "early", "report"]
         | ["v1", "registry", "mark"] => RouteTo::Here,
         ["v1", "registry", "backup"] => RouteTo::LeaderIfAny,
         ["v1", "disks", _, "stats" | "load"] => RouteTo::Leader,
@@ -43,6 +44,14 @@ pub(super) fn is_for_agents(path: &str) -> bool {
     matches!(
         segments(path)[..],
         ["v1", "agents", ..] | ["v1", "disks", _, "location"]
+    )
+}
+
+/// Whether every host makes the call at `path` all the time.
+pub(super) fn is_routine(path: &str) -> bool {
+    matches!(
+        segments(path)[..],
+        ["v1", "agents", _, "report" | "orders"] | ["v1", "relayed", ..]
     )
 }
 

@@ -32,6 +32,8 @@ use crate::controller::{CONFLICTS_MAX, Controller, Leader};
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
 /// another controller too, which would double the work.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(600);
+/// The same for an agent that gets signs of life meanwhile. It is a judgement.
+const PERMIT_TIMEOUT_WITH_SIGNS: Duration = Duration::from_secs(15);
 
 /// How long a standby's request is kept open for the other standbys of its VM. Like [`PERMIT_TIMEOUT`], it is less
 /// than the second after which an agent asks another controller too.
@@ -97,9 +99,13 @@ async fn swap_each(
     requests: &[CasRequest],
 ) -> ApiResult<Vec<ApiResult<CasResponse>>> {
     let busy = |_| ApiError::unavailable("it is busy with other hosts' claims");
+    let patience = match super::signs_of_life::can_wait(controller, headers) {
+        true => PERMIT_TIMEOUT_WITH_SIGNS,
+        false => PERMIT_TIMEOUT,
+    };
     let _permit = match requests.iter().any(is_claim) {
         true => Some(
-            timeout(PERMIT_TIMEOUT, controller.claim_permits.acquire())
+            timeout(patience, controller.claim_permits.acquire())
                 .await
                 .map_err(busy)?,
         ),
@@ -111,11 +117,11 @@ async fn swap_each(
     let key = headers.get(AGENT_HEADER);
     let key = key.map(|key| AgentKey(String::from_utf8_lossy(key.as_bytes()).into()));
     for _ in 0..CONFLICTS_MAX {
-        let ((generation, head), records, entry) = tokio::try_join!(
-            current_generation(controller),
-            store.get_each::<DiskRecord>(&disks),
-            store.get::<HostEntry>(host)
-        )?;
+        let known = *controller.cached_revision.borrow();
+        let read = store.read::<HostEntry, DiskRecord>(host, &disks).await?;
+        let (generation, head) =
+            current_generation(controller, known, read.generation, read.head).await?;
+        let (entry, records) = (read.one, read.many);
         controller.expect_run(&generation).await?;
         if let Some(seen) = seen.filter(|seen| *seen > mark(&generation, head)) {
             let why = format!("{host} has seen a later state of it");
@@ -395,11 +401,11 @@ async fn locate(
             "the registry takes no change. `tidewater alerts` says why",
         ));
     }
-    let ((generation, head), name) = tokio::try_join!(
-        current_generation(&controller),
-        store.get::<NameEntry>(&disk)
-    )?;
-    let record = match query.id.or(name.map(|name| name.0)) {
+    let known = *controller.cached_revision.borrow();
+    let read = store.read::<NameEntry, DiskRecord>(&disk, &[]).await?;
+    let (generation, head) =
+        current_generation(&controller, known, read.generation, read.head).await?;
+    let record = match query.id.or(read.one.map(|name| name.0)) {
         Some(id) => store.get::<DiskRecord>(&id).await?,
         None => None,
     };
@@ -438,15 +444,14 @@ fn may_return(cluster: &Cluster, id: DiskId) -> bool {
     !is_deleted && catalog.hosts.keys().any(may_have)
 }
 
-/// Reads the generation and the head revision from the registry, and waits until the catalog is of
-/// that generation too.
+/// Checks the `generation` and the `head` revision that have just been read, against the revision that was `known` before.
+/// It waits until the catalog is of that generation too.
 async fn current_generation(
     controller: &Controller,
+    known: Option<Revision>,
+    generation: Option<Versioned<Generation>>,
+    head: Revision,
 ) -> ApiResult<(Versioned<Generation>, Revision)> {
-    let store = &controller.store;
-    let known = *controller.cached_revision.borrow();
-    let (generation, head) =
-        tokio::try_join!(store.get::<Generation>(Generation::ID), store.head())?;
     let unready = || controller.lacks_registry("it has not loaded the registry yet");
     let generation = generation.ok_or_else(unready)?;
     if known > Some(head) {

@@ -37,6 +37,7 @@ const FILES: &[(&str, &str)] = files![
     "moves.js",
     "overview.js",
     "rollouts.js",
+    "snapshots.js",
     "style.css",
     "vms.js",
     "vendor/uPlot.LICENSE",

@@ -24,9 +24,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::access::{self, RouteTo};
 use super::compare_and_swap::needs_leader;
+use super::early_reports::{self, Early, Heard};
 use super::relayed_reports::{self, Outbox};
 use super::server::Peer;
-use super::{openstack, parameters, plain_text};
+use super::{openstack, parameters, plain_text, signs_of_life};
 use crate::controller::{Caller, Controller, Leader};
 
 /// Carries the `ROLE NAME` of the caller for whom a controller forwards a request. It is trusted
@@ -51,6 +52,10 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(4);
 /// A report is turned away before its agent would give the connection up. Otherwise every election would
 /// make the whole fleet connect anew.
 const LEADER_TIMEOUT_OF_REPORTS: Duration = Duration::from_millis(700);
+/// In a large fleet, reports that can wait and requests for orders outlast an election instead, unless this controller
+/// has not read the registry for the next time. They would otherwise go to the other controllers, which have no leader either.
+const LEADER_TIMEOUT_IF_LARGE: Duration = Duration::from_secs(5);
+const REGISTRY_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// How often a change that is still running checks the registry. The value is a judgement.
 const REGISTRY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause before the next attempt to reach a leader.
@@ -107,12 +112,14 @@ pub(super) async fn admit(
         false => access::route_to(&parts.method, parts.uri.path()),
     };
     let mut leader = controller.leader.subscribe();
-    let mut deadline = None;
-    loop {
+    let (mut deadline, mut early_report) = (None, None);
+    let mut unheard = access::reporting_host(&parts.method, parts.uri.path());
+    let reminder = loop {
         let known = leader.borrow_and_update().clone();
+        let reminder = (early_report.as_ref()).and_then(|it: &Early| it.reminder_for(&known));
         match known {
-            Leader::This => break,
-            _ if route == RouteTo::Here => break,
+            Leader::This => break reminder,
+            _ if route == RouteTo::Here => break None,
             // A request is forwarded at most once. Otherwise two controllers that each take the
             // other for the leader would pass it back and forth.
             _ if parts.headers.contains_key(CALLER_HEADER)
@@ -121,8 +128,9 @@ pub(super) async fn admit(
                 return Ok(NOT_LEADER.into_response());
             }
             Leader::Other(address) => {
+                let body = reminder.as_ref().unwrap_or(&body);
                 let response = tokio::select! {
-                    response = forward(&controller, &outbox, &address, &parts, &caller, &body) => response,
+                    response = forward(&controller, &outbox, &address, &parts, &caller, body) => response,
                     _ = leader.changed() => None,
                 };
                 if let Some(response) = response {
@@ -130,14 +138,33 @@ pub(super) async fn admit(
                 }
                 caller.is_retry = true;
             }
-            Leader::Unknown => {}
+            Leader::Unknown => {
+                if let Some(host) = unheard
+                    .take()
+                    .filter(|_| outlasts_election(&controller, &parts))
+                {
+                    deadline.get_or_insert_with(|| Instant::now() + LEADER_TIMEOUT_IF_LARGE);
+                    let certificate = caller.certificate.as_ref();
+                    match early_reports::hear(&controller, &outbox, host, certificate, &body).await
+                    {
+                        Some(Heard::Abridged(receipt)) => return Ok(receipt),
+                        Some(Heard::Early(report)) => early_report = Some(report),
+                        None => {}
+                    }
+                    continue;
+                }
+            }
         }
         // No election can be held without the registry, so the timeout starts once the registry has
         // responded.
         if deadline.is_none() && route == RouteTo::LeaderIfAny {
             controller.catch_up().await?;
         }
-        let deadline = *deadline.get_or_insert_with(|| Instant::now() + leader_timeout);
+        let deadline =
+            *deadline.get_or_insert_with(|| match outlasts_election(&controller, &parts) {
+                true => Instant::now() + LEADER_TIMEOUT_IF_LARGE,
+                false => Instant::now() + leader_timeout,
+            });
         let mut next_leader = leader.clone();
         let retry_at = match *leader.borrow() {
             Leader::Unknown => deadline,
@@ -149,7 +176,7 @@ pub(super) async fn admit(
         }
         if Instant::now() >= deadline && *leader.borrow() != Leader::This {
             match route {
-                RouteTo::LeaderIfAny => break,
+                RouteTo::LeaderIfAny => break None,
                 _ => {
                     let host = access::reporting_host(&parts.method, parts.uri.path());
                     if let Some(host) = host.and_then(|host| host.parse().ok()) {
@@ -159,7 +186,8 @@ pub(super) async fn admit(
                 }
             }
         }
-    }
+    };
+    let body = reminder.unwrap_or(body);
 
     // A backup has the key of every proof, so it is as good as a change.
     if caller.certificate.is_some() && (is_change || parts.uri.path() == "/v1/registry/backup") {
@@ -207,6 +235,7 @@ pub(super) async fn admit(
     // A refusal promises that no try took effect. A registry that was replaced cannot know that.
     if is_retried_change
         && response.status().is_client_error()
+        && caller.has_failed_for_good.get().is_none()
         && controller.read(|cluster| cluster.catalog.may_lack_result(first_mark))
     {
         return Err(ApiError::unavailable(
@@ -234,6 +263,17 @@ pub(super) async fn admit(
         (response.headers_mut()).insert(NO_RETRY_HEADER, HeaderValue::from_static("1"));
     }
     as_problem(response).await
+}
+
+/// See [`LEADER_TIMEOUT_IF_LARGE`].
+fn outlasts_election(controller: &Controller, parts: &Parts) -> bool {
+    let can_wait = match parts.method {
+        Method::GET => controller.is_fleet_large(),
+        _ => signs_of_life::can_wait(controller, &parts.headers),
+    };
+    can_wait
+        && access::is_routine(parts.uri.path())
+        && (controller.confirmed_at.lock()).is_some_and(|at| at.elapsed() < REGISTRY_SILENCE_MAX)
 }
 
 /// Returns the refusal that another try of the caller's request has stored, if there is one.
@@ -416,6 +456,7 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         first_mark,
         decided_at: Default::default(),
         has_result: Default::default(),
+        has_failed_for_good: Default::default(),
         has_lost_result: Default::default(),
         certificate,
         address: address.filter(|_| peer.is_none()),

@@ -16,6 +16,7 @@ mod compare_and_swap;
 mod dashboard;
 mod destination;
 mod disks;
+mod early_reports;
 mod evacuations;
 mod failovers;
 mod gate;
@@ -34,12 +35,14 @@ mod reply;
 mod revocations;
 mod rollouts;
 mod server;
+mod signs_of_life;
 mod standby_mode;
 mod standbys;
 mod top;
 mod upgrades;
 mod vms;
 
+pub(crate) use self::disks::instants;
 use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
@@ -55,11 +58,12 @@ use crate::controller::Controller;
 /// Serves the API and the dashboard on `listener` until the future is dropped.
 pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
     let (router, _) = routes().split_for_parts();
-    let outbox = Arc::new(relayed_reports::Outbox::new());
+    let outbox = Arc::new(relayed_reports::Outbox::default());
     let description = async || ([("content-type", "application/json")], openapi_json());
     let router = router
         .route("/openapi.json", get(description))
         .route(relayed_reports::PATH, post(relayed_reports::receive))
+        .route(early_reports::PATH, post(early_reports::receive))
         .merge(dashboard::routes())
         // The gate limits the size of request bodies itself.
         .layer(DefaultBodyLimit::disable())
@@ -71,9 +75,17 @@ pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
             (controller.clone(), outbox.clone()),
             gate::admit,
         ))
+        .layer(axum::middleware::from_fn_with_state(
+            controller.clone(),
+            server::choose_threads,
+        ))
+        .layer(axum::middleware::from_fn_with_state(
+            controller.clone(),
+            signs_of_life::give,
+        ))
         .with_state(controller.clone());
     tokio::join!(
-        server::serve(listener, router, controller.security.clone()),
+        server::serve(listener, router, &controller),
         outbox.keep_sending(&controller)
     );
 }

@@ -18,6 +18,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewater_api::agent::Receipt;
+use tidewater_api::pulse::Heartbeat;
 use tidewater_api::wire::base_url;
 use tidewater_cluster::ApiError;
 use tidewater_ownership::HostName;
@@ -25,9 +26,9 @@ use tidewater_transport::{Identity, Role};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::sleep;
 
-use super::agents;
 use super::gate::{certificate_text, parse_certificate};
 use super::reply::{Reply, Shared};
+use super::{agents, early_reports};
 use crate::controller::{Controller, Leader};
 use crate::inbox::IngestResult;
 
@@ -46,30 +47,31 @@ const GATHER_TIME: Duration = Duration::from_millis(5);
 
 /// One host's report, which the follower has authorized.
 #[derive(Debug, Serialize, Deserialize)]
-struct RelayedReport {
-    host: HostName,
+pub(super) struct RelayedReport {
+    pub host: HostName,
     /// The host's certificate, so that the leader can tell if it is revoked.
     certificate: Option<String>,
     report: Box<RawValue>,
 }
 
-type Waiting = (RelayedReport, oneshot::Sender<Box<RawValue>>);
+/// A report, and the channel on which its request waits for a `T`.
+pub(super) type Waiting<T> = (RelayedReport, oneshot::Sender<T>);
 
-/// The reports that wait for a follower's next batch. Each has a connection that waits for it, which
-/// bounds their number.
-#[derive(Debug)]
+/// The reports that wait for a follower's next batches.
+#[derive(Debug, Default)]
 pub(super) struct Outbox {
-    sender: mpsc::UnboundedSender<Waiting>,
-    receiver: Mutex<mpsc::UnboundedReceiver<Waiting>>,
+    to_leader: Queue<Box<RawValue>>,
+    pub to_followers: Queue<early_reports::Holders>,
+}
+
+/// Each report here has a connection that waits for it, which bounds their number.
+#[derive(Debug)]
+pub(super) struct Queue<T> {
+    sender: mpsc::UnboundedSender<Waiting<T>>,
+    receiver: Mutex<mpsc::UnboundedReceiver<Waiting<T>>>,
 }
 
 impl Outbox {
-    pub(super) fn new() -> Self {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let receiver = Mutex::new(receiver);
-        Self { sender, receiver }
-    }
-
     /// Sends the report of `host` in the next batch, and returns the leader's receipt if it gave one.
     pub(super) async fn relay(
         &self,
@@ -77,19 +79,50 @@ impl Outbox {
         certificate: Option<&Identity>,
         body: &[u8],
     ) -> Option<Response> {
+        let receipt = self.to_leader.send(host, certificate, body).await?;
+        Some(Json(receipt).into_response())
+    }
+
+    /// Sends batches for as long as the controller runs.
+    pub(super) async fn keep_sending(&self, controller: &Controller) {
+        tokio::join!(
+            (self.to_leader).keep_sending(|batch| deliver(controller, batch)),
+            (self.to_followers).keep_sending(|batch| early_reports::share(controller, batch)),
+        );
+    }
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let receiver = Mutex::new(receiver);
+        Self { sender, receiver }
+    }
+}
+
+impl<T> Queue<T> {
+    /// Sends the report of `host` in the next batch, and returns the answer if there is one.
+    pub(super) async fn send(
+        &self,
+        host: &str,
+        certificate: Option<&Identity>,
+        body: &[u8],
+    ) -> Option<T> {
         let body = Some(body).filter(|body| body.len() <= REPORT_BYTES_MAX)?;
         let report = RelayedReport {
             host: host.parse().ok()?,
             certificate: certificate.map(certificate_text),
             report: serde_json::from_slice(body).ok()?,
         };
-        let (reply, receipt) = oneshot::channel();
+        let (reply, answer) = oneshot::channel();
         self.sender.send((report, reply)).ok()?;
-        Some(Json(receipt.await.ok()?).into_response())
+        answer.await.ok()
     }
 
-    /// Sends batches for as long as the controller runs.
-    pub(super) async fn keep_sending(&self, controller: &Controller) {
+    async fn keep_sending<Sent: Future<Output = ()>>(
+        &self,
+        send: impl Fn(Vec<Waiting<T>>) -> Sent,
+    ) {
         let mut receiver = self.receiver.lock().await;
         let batches = stream::unfold((&mut *receiver, false), |(receiver, had_room)| async move {
             if had_room {
@@ -99,12 +132,12 @@ impl Outbox {
             let count = receiver.recv_many(&mut batch, BATCH_REPORTS_MAX).await;
             Some((batch, (receiver, count < BATCH_REPORTS_MAX)))
         });
-        (batches.for_each_concurrent(BATCHES_AT_ONCE, |batch| deliver(controller, batch))).await;
+        batches.for_each_concurrent(BATCHES_AT_ONCE, send).await;
     }
 }
 
 /// Sends one batch, and passes each receipt to the request that waits for it.
-async fn deliver(controller: &Controller, mut batch: Vec<Waiting>) {
+async fn deliver(controller: &Controller, mut batch: Vec<Waiting<Box<RawValue>>>) {
     batch.retain(|(_, reply)| !reply.is_closed());
     let (reports, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let receipts = send(controller, &reports).await.unwrap_or_default();
@@ -138,7 +171,8 @@ pub(super) async fn receive(State(controller): Shared, body: Bytes) -> Reply<Vec
     Ok(Json(join_all(receipts).await))
 }
 
-async fn receive_one(controller: &Controller, relayed: &RelayedReport) -> Option<Receipt> {
+/// Decodes a relayed heartbeat, unless it must not be applied.
+pub(super) async fn check(controller: &Controller, relayed: &RelayedReport) -> Option<Heartbeat> {
     let host = &relayed.host;
     if controller.security.is_tls() {
         let text = relayed.certificate.as_ref()?;
@@ -148,8 +182,12 @@ async fn receive_one(controller: &Controller, relayed: &RelayedReport) -> Option
         }
     }
     let body = relayed.report.get().as_bytes();
-    let report = agents::check(controller, host, body).await.ok()?;
-    match controller.inbox.submit(host, report).await.ok()? {
+    agents::check(controller, host, body).await.ok()
+}
+
+async fn receive_one(controller: &Controller, relayed: &RelayedReport) -> Option<Receipt> {
+    let report = check(controller, relayed).await?;
+    match controller.inbox.submit(&relayed.host, report).await.ok()? {
         IngestResult::Answered(receipt) => Some(receipt),
         IngestResult::Returned(_) => None,
     }

@@ -70,6 +70,14 @@ pub(super) async fn check_caller(
     let is_controller = (caller.certificate.as_ref()).is_none_or(|it| it.role == Role::Controller);
     if let Some(address) = header(FOLLOWER_HEADER).filter(|_| is_controller) {
         controller.followers.hear(address, version);
+        if request.uri().path() == "/healthz" {
+            let mut response = next.run(request).await;
+            let addresses = controller.followers.versions().into_keys();
+            for address in addresses.filter_map(|it| it.parse().ok()) {
+                response.headers_mut().append(FOLLOWER_HEADER, address);
+            }
+            return Ok(response);
+        }
     }
     let path = request.uri().path();
     // The handler of reports makes its own check, whose refusal stops an agent that has just started.

@@ -1,6 +1,7 @@
 //! The leader's loop that has the planner allot hosts and links to the goals that need them, and commits the result.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_cluster::fleet::{FRESH_SECONDS, UP_SECONDS};
@@ -119,7 +120,12 @@ async fn plan_once(controller: &Controller, _turn: &MutexGuard<'_, ()>) -> ApiRe
     let (has_work, is_early, mut basis, unprotected) = controller.read(|cluster| {
         let (basis, unprotected) = (Basis::new(cluster), mending::due(cluster));
         let has_work = basis.has_ready_intent(cluster) || !unprotected.is_empty();
-        (has_work, !knows_hosts(cluster), basis, unprotected)
+        (
+            has_work,
+            !knows_hosts(controller, cluster),
+            basis,
+            unprotected,
+        )
     });
     let (began, mut outcome) = (Instant::now(), Outcome::default());
     let (mut decisions, mut steering) = (Vec::new(), HashMap::new());
@@ -167,9 +173,12 @@ async fn plan_once(controller: &Controller, _turn: &MutexGuard<'_, ()>) -> ApiRe
     Ok(has_conflicted || basis.is_outdated)
 }
 
-/// Whether it is late enough to plan. A new leader would take the hosts that have yet to report for dead ones.
-fn knows_hosts(cluster: &Cluster) -> bool {
-    cluster.seconds_listening() >= FRESH_SECONDS
+/// Whether it is late enough to plan. A new leader would take the hosts that have yet to report for dead ones, and so would
+/// one that is behind with its reports. Sending their moves elsewhere would then bring it yet more reports.
+fn knows_hosts(controller: &Controller, cluster: &Cluster) -> bool {
+    let is_behind = controller.inbox.is_behind.load(Relaxed)
+        || (controller.is_fleet_large() && cluster.fleet.is_still_gathering(cluster.now));
+    (cluster.seconds_listening() >= FRESH_SECONDS && !is_behind)
         || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host))
 }
 

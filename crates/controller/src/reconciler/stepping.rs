@@ -27,6 +27,10 @@ const REST_MAX: Duration = Duration::from_millis(100);
 /// reports, or by their silence.
 const FIRST_DISKS_MAX: usize = 16 * ITEMS_PER_TURN;
 
+/// In a large fleet, the parts of a round that have not begun after this long are left to the next. No move is admitted
+/// meanwhile, and links would run dry. It is a judgement.
+const ROUND_TIME_MAX: Duration = Duration::from_secs(1);
+
 /// What one pass has decided.
 #[derive(Default)]
 struct Pass {
@@ -113,7 +117,7 @@ pub(crate) async fn take_steps(
 }
 
 /// Commits `updates`, and each part of `more` as soon as it has been made. All were decided from the revision `as_of`.
-/// Returns whether any has conflicted with a later change, which the catalog then has.
+/// Returns whether any must be decided again, because it was left out or has conflicted with a change that the catalog then has.
 pub(super) async fn commit(
     controller: &Controller,
     as_of: Revision,
@@ -128,25 +132,32 @@ pub(super) async fn commit(
     // The first part has whatever is urgent. The others take turns, so that no read queues behind them all.
     let (mut commits, turn) = (JoinSet::new(), Arc::new(Mutex::new(())));
     let store = controller.store.clone();
-    commits.spawn(async move { store.commit_all(updates, "controller").await });
+    let deadline = (controller.is_fleet_large()).then(|| Instant::now() + ROUND_TIME_MAX);
+    commits.spawn(async move { Some(store.commit_all(updates, "controller").await) });
     for part in more {
         let (store, turn) = (controller.store.clone(), Arc::clone(&turn));
         commits.spawn(async move {
             let _turn = turn.lock().await;
-            store.commit_gently(part, "controller").await
+            deadline
+                .is_none_or(|it| Instant::now() < it)
+                .then_some(())?;
+            Some(store.commit_gently(part, "controller").await)
         });
     }
     let (mut latest, mut conflicts) = (Revision::default(), 0);
+    let mut is_partial = false;
     while let Some(stored) = commits.join_next().await {
-        let stored = stored.map_err(ApiError::unavailable)??;
+        let stored = stored.map_err(ApiError::unavailable)?.transpose()?;
+        is_partial |= stored.is_none();
+        let stored = stored.unwrap_or_default();
         (latest, conflicts) = (latest.max(stored.latest), conflicts + stored.conflicts);
     }
     match conflicts {
-        0 => controller.reach(latest).await.map(|()| false),
+        0 => controller.reach(latest).await.map(|()| is_partial),
         _ => controller
             .catch_up()
             .await
-            .map(|()| *controller.cached_revision.borrow() > Some(as_of)),
+            .map(|()| is_partial || *controller.cached_revision.borrow() > Some(as_of)),
     }
 }
 

@@ -32,6 +32,8 @@ use crate::store::RETRY_DELAY;
 
 /// How often each loop runs without a cause, for timeouts, windows and estimates. It is a judgement.
 const TICK: Duration = Duration::from_millis(250);
+/// The same while a scheduler is in haste. It is about the time that a report takes.
+const HASTY_TICK: Duration = Duration::from_millis(20);
 /// After each look at the state, a loop rests this many times as long. In a large fleet something changes all the
 /// time, and the loops must leave the processors to others.
 const REST_PER_WORK: u32 = 10;
@@ -161,10 +163,11 @@ async fn keep_steering(controller: Arc<Controller>) {
             Ok(work)
         };
         rest(round.await).await;
+        let is_in_haste = schedulers.values().any(Scheduler::is_in_haste);
         tokio::select! {
             _ = reconciled.changed(), if !ids.is_empty() => {}
             () = controller.rollouts.replan.notified() => {}
-            () = sleep(TICK) => {}
+            () = sleep(if is_in_haste { HASTY_TICK } else { TICK }) => {}
         }
     }
 }

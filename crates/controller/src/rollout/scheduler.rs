@@ -21,6 +21,9 @@ use crate::controller::Controller;
 const REST_PER_WORK: u32 = 2;
 /// If the rollout has not changed, there is no new round until this many times as long has passed.
 const REST_PER_WORK_UNCHANGED: u32 = 20;
+/// For this long after a change, a rollout with a plan has a round as often as it can. Its next step often waits for room that only
+/// the following reports show. `journal/rollout-times.md` has the small gain.
+const HASTE: Duration = Duration::from_millis(500);
 /// A move that is hindered for this long gets another destination. That outlasts the restart of an agent.
 const PATIENCE_SECONDS_MIN: f64 = 5.0;
 /// It is given as long as it has been copying, up to this.
@@ -52,6 +55,8 @@ pub(crate) struct Scheduler {
     stuck_since: Option<(Instant, u64)>,
     /// Since when some group has been pinned.
     pinned_since: Option<Instant>,
+    /// When a host's stage or the list of moves last changed.
+    changed_at: Option<Instant>,
     speeds: Speeds,
     pace: Pace,
 }
@@ -102,8 +107,12 @@ impl Scheduler {
     pub(crate) async fn next(&mut self, controller: &Arc<Controller>, roll: &Arc<Roll>) -> Next {
         let outline = outline(roll);
         if let Some(last) = &self.last {
+            if last.outline != outline {
+                self.changed_at = Some(Instant::now());
+            }
             let rested = last.ended.elapsed();
             if last.was_quiet
+                && !self.is_in_haste()
                 && last.outline == outline
                 && rested < last.work * REST_PER_WORK_UNCHANGED
             {
@@ -200,6 +209,12 @@ impl Scheduler {
             moves,
             ..self.standing(roll)
         }
+    }
+
+    /// Whether the next round should follow at once.
+    pub(super) fn is_in_haste(&self) -> bool {
+        self.changed_at.is_some_and(|it| it.elapsed() < HASTE)
+            && (self.last.as_ref()).is_some_and(|it| !it.strategy.plan.is_empty())
     }
 
     /// What the last round and the last search have found, with nothing to order.

@@ -148,9 +148,8 @@ mod tests {
         assert_eq!(stored.conflicts, 2);
         // Only the group that conflicted was committed one by one.
         assert!(stored.latest.0 - first.latest.0 < 150);
-        let entries = store
-            .get_each::<NameEntry>(&Vec::from_iter((0..500).map(name)))
-            .await;
-        assert!(entries.unwrap().iter().all(Option::is_some));
+        let names = Vec::from_iter((0..500).map(name));
+        let read = store.read::<NameEntry, NameEntry>(&name(0), &names).await;
+        assert!(read.unwrap().many.iter().all(Option::is_some));
     }
 }

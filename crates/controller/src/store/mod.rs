@@ -33,21 +33,43 @@ pub(crate) struct Store {
     pub registry: Arc<dyn Registry>,
 }
 
+/// What [`Store::read`] returns.
+pub(crate) struct Reading<One, Many> {
+    pub generation: Option<Versioned<Generation>>,
+    pub head: Revision,
+    pub one: Option<Versioned<One>>,
+    pub many: Vec<Option<Versioned<Many>>>,
+}
+
 impl Store {
+    /// Reads the generation, the head, `one` entry and `many` of another type. That takes one request, which costs etcd
+    /// hardly more than any of them would.
+    pub(crate) async fn read<One: Entry, Many: Entry<Id: Sized>>(
+        &self,
+        one: &One::Id,
+        many: &[Many::Id],
+    ) -> ApiResult<Reading<One, Many>> {
+        let mut keys = vec![
+            Generation::key(Generation::ID),
+            HEAD.to_owned(),
+            One::key(one),
+        ];
+        keys.extend(many.iter().map(Many::key));
+        let mut entries = self.registry.get_each(&keys).await?.into_iter();
+        let [generation, head, one] = std::array::from_fn(|_| entries.next().flatten());
+        let many = entries.map(|entry| entry.map(decode).transpose());
+        Ok(Reading {
+            generation: generation.map(decode).transpose()?,
+            head: head.map(|entry| entry.version).unwrap_or_default(),
+            one: one.map(decode).transpose()?,
+            many: many.collect::<ApiResult<_>>()?,
+        })
+    }
+
     /// Reads one entry as it is now.
     pub(crate) async fn get<T: Entry>(&self, id: &T::Id) -> ApiResult<Option<Versioned<T>>> {
         let entry = self.registry.get(&T::key(id)).await?;
         entry.map(decode).transpose()
-    }
-
-    /// Reads several entries of one type as they are now.
-    pub(crate) async fn get_each<T: Entry<Id: Sized>>(
-        &self,
-        ids: &[T::Id],
-    ) -> ApiResult<Vec<Option<Versioned<T>>>> {
-        let keys = Vec::from_iter(ids.iter().map(T::key));
-        let entries = self.registry.get_each(&keys).await?.into_iter();
-        entries.map(|entry| entry.map(decode).transpose()).collect()
     }
 
     /// The revision of the latest transaction.

@@ -168,7 +168,7 @@ async fn until_out_of_reach(controller: &Controller, has_made_way: &AtomicBool) 
 }
 
 /// Starts or ends a term as the leader. Either way, the soft state of the previous term is dropped.
-fn set_leading(controller: &Controller, leading: bool) {
+pub(crate) fn set_leading(controller: &Controller, leading: bool) {
     tracing::info!(
         "this controller {}",
         if leading { "leads" } else { "no longer leads" }
@@ -176,7 +176,9 @@ fn set_leading(controller: &Controller, leading: bool) {
     // This outlasts the writer, so that nobody waits while the former term's reports are freed.
     let _former = controller.state.view();
     let mut state = controller.state.write();
-    state.fleet = state.fleet.renewed(&state.catalog, &state.catalog);
+    let warm = leading.then(|| controller.warm_start.take(&state));
+    state.fleet =
+        (warm.flatten()).unwrap_or_else(|| state.fleet.renewed(&state.catalog, &state.catalog));
     state.leading = leading;
     controller.leader.send_replace(if leading {
         Leader::This
@@ -200,6 +202,14 @@ async fn track_leader(controller: &Controller, has_made_way: &AtomicBool) {
                     false => Leader::Other(other),
                 }
             }
+            // Giving a leader up ends every forwarded request, which a slow registry must not do to a large fleet.
+            Err(_) | Ok(Err(_)) if controller.is_fleet_large() => {
+                let known = controller.leader.borrow().clone();
+                match &known {
+                    Leader::Other(other) if is_reachable(controller, other).await => known,
+                    _ => Leader::Unknown,
+                }
+            }
             _ => Leader::Unknown,
         };
         controller
@@ -215,19 +225,27 @@ async fn track_leader(controller: &Controller, has_made_way: &AtomicBool) {
             }
             waiting_since = Instant::now();
         }
+        controller.warm_start.expire();
         sleep(LOOK_INTERVAL).await;
     }
 }
 
-/// Checks that the leader answers, which also tells the leader of this controller and its version.
+/// Checks that the leader answers. That also tells the leader of this controller and its version, and this controller
+/// of the other followers.
 async fn is_reachable(controller: &Controller, address: &str) -> bool {
     let url = format!("{}/healthz", base_url(address, &controller.security));
-    controller
+    let response = controller
         .peers
         .get(url)
         .header(FOLLOWER_HEADER, &controller.address)
         .timeout(PROBE_TIMEOUT)
         .send()
-        .await
-        .is_ok()
+        .await;
+    let note_fellows = |response: reqwest::Response| {
+        let listed = response.headers().get_all(FOLLOWER_HEADER).iter();
+        let others =
+            (listed.filter_map(|it| it.to_str().ok())).filter(|it| *it != controller.address);
+        *controller.fellows.lock() = others.map(str::to_owned).collect();
+    };
+    response.map(note_fellows).is_ok()
 }

@@ -3,12 +3,14 @@
 //! If each report's handler did that itself, a burst of reports would have every thread wait for its turn, and would
 //! leave none to renew the leader's lease.
 
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{Arrival, Receipt, Report, Standing};
 use tidewater_api::pulse::{Heartbeat, Pulse};
 use tidewater_cluster::State;
 use tidewater_cluster::store::HostEntry;
+use tidewater_cluster::turns::ITEMS_PER_TURN;
 use tidewater_ownership::HostName;
 use tidewater_policy::facts::proofs;
 use tidewater_policy::reconciler::{Subject, wakeups};
@@ -18,13 +20,15 @@ use tokio::time::sleep;
 
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
-use crate::live_state::lengthy;
+use crate::live_state::{blocking, lengthy};
+use crate::reading::is_fleet_large;
 
-/// In a larger fleet, hosts whose standbys keep up report once a second, and not two or four times. That adds up to
-/// three quarters of a second to the lag that is shown (`journal/small-reports.md`).
-const HOSTS_REPORTING_OFTEN_MAX: usize = 500;
-/// Such a fleet's reports are applied this long apart, so that each does not wake a thread whose caches are cold.
+/// A large fleet's reports are applied this long apart, so that each does not wake a thread whose caches are cold.
 const GATHER_TIME: Duration = Duration::from_millis(4);
+/// Readers wait this long during a backlog. After each view, the next reports must copy the nodes that they change.
+const BACKLOG_TURN: Duration = Duration::from_millis(4);
+/// A host waits for up to two batches, and then for a second. With longer batches than this, it may count as down.
+const BEHIND_AFTER: Duration = Duration::from_secs(2);
 /// Applying a report costs about as much as looking at this many records.
 const ITEMS_PER_REPORT: usize = 16;
 /// So many receipts are sent together, so that a batch from a follower is woken once and not for each.
@@ -34,41 +38,63 @@ const RECEIPTS_AT_ONCE: usize = 128;
 pub(super) async fn run(controller: &Controller) {
     loop {
         controller.inbox.arrived.notified().await;
-        let count = controller.inbox.waiting.lock().len();
-        lengthy(count * ITEMS_PER_REPORT, || receive_all(controller));
-        if controller.read(|it| it.catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX) {
+        if controller.is_fleet_large() {
+            // Even one report may have to wait for the alerts' batch, or for a warm start's pass over every disk.
+            blocking(|| receive_all(controller));
             sleep(GATHER_TIME).await;
+        } else {
+            let count = controller.inbox.waiting.lock().len();
+            lengthy(count * ITEMS_PER_REPORT, || receive_all(controller));
         }
     }
 }
 
-pub(super) fn receive_all(controller: &Controller) {
-    let mut state = controller.state.write();
+pub(crate) fn receive_all(controller: &Controller) {
+    let _applying = controller.inbox.applying.lock();
+    let (mut state, began) = (controller.state.write(), Instant::now());
     let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
-    let mut answers = Vec::new();
+    let (count, mut paused_at) = (waiting.len(), began);
+    let is_behind = || controller.is_fleet_large() && began.elapsed() > BEHIND_AFTER;
+    let (mut answers, had_heard_all) = (Vec::new(), state.fleet.has_heard_all());
     for waiting in waiting {
         let WaitingReport {
             host,
             report,
             reply,
         } = waiting;
-        state.take_turns();
+        if count <= ITEMS_PER_TURN || paused_at.elapsed() >= BACKLOG_TURN {
+            state.take_turns();
+            paused_at = Instant::now();
+            controller.inbox.is_behind.fetch_or(is_behind(), Relaxed);
+        }
         // The leader's loops may all be busy for seconds. If that counted as a pause, they would look at everything again.
         state.fleet.notice_pause();
-        let result = match report {
-            Heartbeat::Pulse(pulse) => receive_pulse(controller, &mut state, &host, *pulse),
-            Heartbeat::Report(report) => receive(controller, &mut state, &host, *report),
+        let apply = |state: &mut State| match report {
+            Heartbeat::Pulse(pulse) => receive_pulse(controller, state, &host, *pulse),
+            Heartbeat::Report(report) => receive(controller, state, &host, *report),
         };
-        answers.push((reply, result));
+        match reply {
+            Some(reply) => answers.push((reply, apply(&mut state))),
+            None if state.leading => drop(apply(&mut state)),
+            None => (controller.warm_start).change(&mut state, |next| drop(apply(next))),
+        }
         if answers.len() >= RECEIPTS_AT_ONCE {
             answer(&mut answers);
         }
+    }
+    if !had_heard_all && state.fleet.has_heard_all() && is_fleet_large(&state.catalog) {
+        tracing::info!("every host has reported");
     }
     if state.catalog.rollouts.has_hosts_out() {
         controller.rollouts.news.notify_one();
     }
     drop(state);
+    controller.inbox.is_behind.store(is_behind(), Relaxed);
     answer(&mut answers);
+    if count > ITEMS_PER_TURN {
+        let seconds = began.elapsed().as_secs_f64();
+        tracing::debug!(count, seconds, "a backlog of reports is applied");
+    }
 }
 
 fn answer(answers: &mut Vec<(oneshot::Sender<IngestResult>, IngestResult)>) {
@@ -138,7 +164,7 @@ fn receive(
         fleet.apply_report(catalog, host, report);
         wake(controller, state, host, affected);
     }
-    receipt(state, host, wants_every_copy, standing, arrivals)
+    IngestResult::Answered(receipt(state, host, wants_every_copy, standing, arrivals))
 }
 
 /// Like [`receive`], for a pulse. That has nothing for the registry, whose entry the last report was checked against.
@@ -153,14 +179,14 @@ fn receive_pulse(
     let Some(earlier) = earlier.filter(|_| fleet.takes_pulse(catalog, host, &pulse)) else {
         let is_repeat = earlier
             .is_some_and(|it| (it.incarnation, it.number) == (pulse.incarnation, pulse.number));
-        return receipt(state, host, !is_repeat, None, Vec::new());
+        return IngestResult::Answered(receipt(state, host, !is_repeat, None, Vec::new()));
     };
     let standing = reminders::standing_for(catalog, host, earlier.standing);
     let arrivals = roll_call::arrivals_for(catalog, host, earlier.newest_arrival.as_slice(), false);
     let affected = wakeups::of_pulse(&state.current(), host, &pulse);
     state.fleet.apply_pulse(&state.catalog, host, pulse);
     wake(controller, state, host, affected);
-    receipt(state, host, false, standing, arrivals)
+    IngestResult::Answered(receipt(state, host, false, standing, arrivals))
 }
 
 /// Wakes those whom the heartbeat of `host` that has just been applied concerns.
@@ -182,16 +208,21 @@ fn wake(controller: &Controller, state: &mut State, host: &HostName, affected: V
     }
 }
 
+/// The receipt for a heartbeat of `host` that has not been applied.
+pub(crate) fn ask_for_every_copy(state: &State, host: &HostName) -> Receipt {
+    receipt(state, host, true, None, Vec::new())
+}
+
 fn receipt(
     state: &State,
     host: &HostName,
     wants_every_copy: bool,
     standing: Option<Standing>,
     arrivals: Vec<Arrival>,
-) -> IngestResult {
+) -> Receipt {
     let State { catalog, fleet, .. } = state;
     let is_filling = !catalog.index.uninitialized.is_empty();
-    IngestResult::Answered(Receipt {
+    Receipt {
         fill_limit: is_filling
             .then(|| capacity::fill_limit(&state.current(), host))
             .flatten(),
@@ -199,12 +230,12 @@ fn receipt(
         stamp: fleet.stamp(),
         wants_every_copy,
         generation: catalog.mark().generation,
-        wants_fewer_reports: catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX,
+        wants_fewer_reports: is_fleet_large(catalog),
         wants_relaying: false,
         verdicts: fleet.health.verdicts_for(host),
         standing,
         arrivals,
-    })
+    }
 }
 
 #[cfg(test)]

@@ -11,12 +11,12 @@ pub(crate) mod alerting;
 mod announcing;
 mod comparing;
 mod control_plane;
-mod election;
+pub(crate) mod election;
 mod event_log;
 mod failovers;
 mod gc;
 mod granting;
-mod ingest;
+pub(crate) mod ingest;
 mod old_registry;
 mod questions;
 mod reclaiming;
@@ -24,6 +24,7 @@ mod registering;
 mod registry_watch;
 mod roll_calls;
 mod scrubbing;
+mod snapshotting;
 mod stalls;
 
 pub(crate) use self::election::await_resignation;
@@ -52,6 +53,8 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
         others.spawn(async move { planning::run(&it).await });
         let it = controller.clone();
         others.spawn(async move { questions::keep_asking(&it).await });
+        let it = controller.clone();
+        others.spawn(async move { snapshotting::run(&it).await });
         others.spawn(keep_house(controller.clone()));
         tokio::join!(
             others.join_all(),

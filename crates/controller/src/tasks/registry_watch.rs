@@ -4,6 +4,7 @@
 //! when the watch fails or the store has started cold. It ends if it meets an entry that this
 //! version must not use, and the controller then stops.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_cluster::ApiError;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::controller::Controller;
 use crate::exposure;
 use crate::live_state::lengthy;
+use crate::reading::is_fleet_large;
 use crate::store::RETRY_DELAY;
 
 /// How often the registry is asked whether it has started cold, which costs two small reads. The
@@ -128,10 +130,12 @@ async fn load(controller: &Controller) -> Result<Watch, Interruption> {
     );
     let revision = catalog.revision;
     revoke(controller, &catalog);
+    (controller.has_large_fleet).store(is_fleet_large(&catalog), Relaxed);
     {
         let mut state = controller.state.write();
         state.fleet = state.fleet.renewed(&state.catalog, &catalog);
         state.catalog = catalog;
+        controller.warm_start.discard();
     }
     *controller.confirmed_at.lock() = Some(Instant::now());
     controller.cached_revision.send_replace(Some(revision));
@@ -153,6 +157,7 @@ fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> 
         // This gets the former catalogs, so that nobody waits while they are freed.
         let mut decoded = Vec::from_iter(some.iter().map(decode));
         publish(controller, &mut decoded)?;
+        (controller.has_large_fleet).store(is_fleet_large(&catalog), Relaxed);
         (controller.cached_revision).send_replace(Some(catalog.revision));
     }
     Ok(())
@@ -203,6 +208,8 @@ fn publish(
             if wakeups.every_host {
                 controller.notify_all();
             }
+        } else {
+            controller.warm_start.follow(&state.catalog, applied);
         }
     }
     Ok(())

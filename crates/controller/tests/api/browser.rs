@@ -87,6 +87,11 @@ impl Browser {
             .await;
     }
 
+    pub(crate) async fn resize(&self, width: u32, height: u32) {
+        let size = json!({ "width": width, "height": height });
+        self.call("/window/rect", size).await;
+    }
+
     pub(crate) async fn evaluate(&self, expression: &str) -> Value {
         self.call(
             "/execute/sync",

@@ -42,10 +42,14 @@ async fn unserved_disks_are_counted_listed_and_explained_and_an_emptied_host_may
         browser.see("#disks", "stale copy").await;
 
         browser.click("a[href$=overview]").await;
+        browser.resize(1280, 800).await;
         browser.type_into("#search", "mAi ").await;
         browser
             .see("body[data-page=disks] #disks tbody tr:only-child", "Mail")
             .await;
+        let is_in_sight =
+            "document.querySelector('#disks tbody').getBoundingClientRect().bottom <= innerHeight";
+        assert_eq!(browser.evaluate(is_in_sight).await, true);
         assert_eq!(browser.complaints().await, json!([]));
 
         let status = cluster.client.status().await.unwrap();

@@ -61,6 +61,7 @@ mod roles;
 mod rollouts;
 mod room;
 mod slow_machines;
+mod snapshot_schedules;
 mod snapshots;
 mod standbys;
 mod survivors;

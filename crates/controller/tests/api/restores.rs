@@ -23,6 +23,7 @@ on_both_registries! {
     no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report,
     a_disk_that_is_uninitialized_in_the_backup_is_not_made_again,
     a_disk_that_is_uninitialized_in_the_backup_is_not_made_again_though_no_copy_is_left,
+    a_creation_that_a_roll_call_has_given_up_fails_and_says_what_to_do,
     the_deletion_of_a_disk_whose_record_is_provisional_ends,
     a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since,
     a_standby_that_is_newer_than_a_rebuilt_record_is_kept,
@@ -399,6 +400,21 @@ async fn a_disk_that_is_uninitialized_in_the_backup_is_not_made_again_though_no_
     })
     .await;
     assert!(cluster.alert(AlertKind::CopyMissing).await.is_some());
+}
+
+async fn a_creation_that_a_roll_call_has_given_up_fails_and_says_what_to_do(mut cluster: Cluster) {
+    cluster.decline_handoffs(true);
+    let client = cluster.client.clone();
+    let request = serde_json::json!({"name": "db", "size_bytes": 1 << 20, "host": "ash"});
+    let request = serde_json::from_value(request).unwrap();
+    let lose_order = async {
+        cluster.record("db").await;
+        cluster.kill_controllers().await;
+        cluster.agent("ash").revert(Default::default()).await;
+        cluster.start_cold().await;
+    };
+    let (created, ()) = tokio::join!(client.create_disk(&request), lose_order);
+    assert_refused(created, "disk delete db");
 }
 
 /// A roll call that happens to be open hides the flaw, so this deletes many disks.

@@ -10,6 +10,7 @@ on_both_registries! {
     a_restored_registry_begins_every_disk_if_one_has_begun,
     a_standbys_word_reverts_no_disk,
     a_full_host_is_given_no_revert,
+    a_revert_stops_waiting_for_an_owner_that_is_lost,
     a_vm_with_a_disk_that_lacks_the_snapshot_is_not_reverted,
 }
 
@@ -125,4 +126,14 @@ async fn a_full_host_is_given_no_revert(mut cluster: Cluster) {
         cluster.client.revert_to_snapshot(&monday()).await,
         "is full",
     );
+}
+
+async fn a_revert_stops_waiting_for_an_owner_that_is_lost(mut cluster: Cluster) {
+    create_vm(&cluster).await;
+    let request = cluster.request(reqwest::Method::POST, "/v1/snapshots/revert");
+    let request = tokio::spawn(request.json(&monday()).send());
+    until_all_are(&cluster, RevertStage::Ordered).await;
+    cluster.agent("ash").revert(Default::default()).await;
+    let answer = request.await.unwrap().unwrap().text().await.unwrap();
+    assert!(answer.contains("the order is stored, but"), "{answer}");
 }

@@ -15,8 +15,13 @@ use tokio::runtime::{Builder, Runtime};
 
 use super::drive_share::DriveShare;
 
-/// How many threads read one drive. One checks about 8 GB a second, and waits for the drive half of its time.
-pub(crate) const INSPECTING_THREADS: usize = 4;
+/// How many threads read one drive. They spend most of their time waiting, also for the locks of images whose holes are being
+/// filled, and four left the drive idle (`journal/return-times.md`).
+pub(crate) const INSPECTING_THREADS: usize = 8;
+/// Each may have a request on the drive however full its queue is, so only this many read beside guests.
+const THREADS_BESIDE_GUESTS: u64 = 4;
+/// How often one of the others looks whether the guests have gone. The value is a judgement.
+const GUESTS_POLL: Duration = Duration::from_millis(10);
 
 /// The threads of all drives. They belong to no stream, since they may outlast the one that has started them.
 static POOL: LazyLock<(Runtime, Jobs)> = LazyLock::new(|| {
@@ -105,11 +110,20 @@ impl Drop for Ticket {
     }
 }
 
+/// Returns how long a thread must wait before it asks again, while others are `reading`.
+fn delay(drive: &DriveShare, reading: u64) -> Duration {
+    let now = Instant::now();
+    match reading >= THREADS_BESIDE_GUESTS && drive.queue.has_guests(now) {
+        true => GUESTS_POLL,
+        false => drive.read_delay(reading, now),
+    }
+}
+
 /// Runs jobs until none is waiting. It gives way to guests as a bulk copy does.
 fn work_on(drive: &DriveShare) {
     let mut state = drive.inspectors.0.lock();
     while !state.waiting.is_empty() {
-        let delay = drive.read_delay(state.begun - state.ended, Instant::now());
+        let delay = delay(drive, state.begun - state.ended);
         if !delay.is_zero() {
             drop(state);
             std::thread::sleep(delay);
@@ -133,7 +147,21 @@ mod tests {
     use std::sync::Barrier;
     use std::sync::mpsc::channel;
 
+    use tidewater_volume::DriveGuest;
+
     use super::*;
+
+    #[test]
+    fn fewer_threads_read_a_drive_while_a_guest_has_a_request_on_it() {
+        let readers = |drive| (0..99).take_while(|it| delay(drive, *it).is_zero()).count() as u64;
+        let [free, shared] = &<[DriveShare; 2]>::default();
+        let guest = DriveGuest::new(&shared.queue);
+        let _request = guest.begin_request();
+        assert_eq!(
+            [readers(free), readers(shared)],
+            [99, THREADS_BESIDE_GUESTS]
+        );
+    }
 
     #[test]
     fn jobs_get_their_turns_without_a_runtime_and_none_once_their_ticket_is_gone() {

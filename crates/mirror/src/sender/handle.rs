@@ -179,6 +179,10 @@ pub struct Mirror {
     pub(crate) status: watch::Sender<Status>,
     pub(crate) stats: Arc<Mutex<MirrorStats>>,
     pub(crate) presence: watch::Sender<Presence>,
+    /// See [`Mirror::await_hold`].
+    pub(crate) hold: watch::Sender<Option<Instant>>,
+    /// See [`Mirror::set_crawling`].
+    pub(crate) is_crawling: AtomicBool,
     /// See [`Mirror::await_lateness`].
     pub(crate) guest_was_held: Notify,
     /// Whether the peer has ended a stream with an error, and has saved no checkpoint since.
@@ -268,6 +272,8 @@ impl Mirror {
             }),
             stats: Arc::new(stats.into()),
             presence: watch::Sender::default(),
+            hold: watch::Sender::default(),
+            is_crawling: false.into(),
             guest_was_held: Notify::new(),
             has_failed: false.into(),
             cutter: Mutex::default(),

@@ -23,6 +23,9 @@ const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a slow drive is assumed to yield, in place of the link's rate. It is a few dozen scattered blocks. Tracking adds to
 /// such a drive's load, so its moves then start one after another.
 const SLOW_BYTES_PER_SECOND: u64 = 256 << 10;
+/// On a slow drive a move keeps its turn for this long after it has caught up, so that its handoff need not compete with the
+/// start of the next. That takes a few seconds there, unless no controller answers (`journal/slow-source.md`).
+const SLOW_HANDOFF_TIME: Duration = Duration::from_secs(10);
 
 /// The admitted moves that leave one host.
 #[derive(Debug, Default)]
@@ -44,6 +47,8 @@ struct Entry {
     stage: Stage,
     /// When the move loses its turn, if it resumes and its stream has yet to open.
     resume_by: Option<Instant>,
+    /// When the move first caught up.
+    caught_up_at: Option<Instant>,
     has_started: watch::Sender<bool>,
 }
 
@@ -81,6 +86,7 @@ impl MoveQueue {
                 Stage::WAITING
             },
             resume_by: resumes.then(|| Instant::now() + RESUME_TIMEOUT),
+            caught_up_at: None,
             has_started: sender,
         });
         if !std::mem::replace(&mut state.is_ticking, true) {
@@ -111,6 +117,7 @@ impl MoveQueue {
             mirror,
             stage,
             resume_by,
+            caught_up_at,
             ..
         } in &mut state.entries
         {
@@ -121,7 +128,9 @@ impl MoveQueue {
                 *resume_by = (mirror.drive.queue.slow_room(now)).map(|_| now + RESUME_TIMEOUT);
             }
             resume_by.take_if(|deadline| now >= *deadline || !mirror.status.borrow().is_lost);
-            moves.push((observe(mirror, resume_by.is_some(), now), stage));
+            *caught_up_at = caught_up_at.or(mirror.status.borrow().is_caught_up.then_some(now));
+            let is_overdue = caught_up_at.is_some_and(|at| now >= at + SLOW_HANDOFF_TIME);
+            moves.push((observe(mirror, resume_by.is_some(), is_overdue, now), stage));
         }
         for (joined, _) in &moves {
             (state.expected.entry(joined.rank)).and_modify(|since| *since = None);
@@ -143,7 +152,12 @@ impl MoveQueue {
     }
 }
 
-fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
+fn observe(
+    mirror: &Mirror,
+    is_resuming: bool,
+    is_handoff_overdue: bool,
+    now: Instant,
+) -> Observation {
     let (bytes_remaining, is_comparing, heard_at, is_sync_overdue, leaves_room) = {
         let stats = mirror.stats.lock();
         (
@@ -167,11 +181,15 @@ fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
     let for_drives = (mirror.drive.precedence).delay(rank, config.to.as_ref(), now);
     let for_links = config.links.iter().map(|link| link.delay(class, now));
     let is_drive_slow = mirror.drive.queue.slow_room(now).is_some();
+    let is_handoff_next = is_drive_slow && !config.is_held && !is_handoff_overdue;
     Observation {
         rank,
         drive: Arc::as_ptr(&mirror.drive).addr(),
         is_connected: mirror.status.borrow().is_connected,
-        bytes_remaining,
+        bytes_remaining: match is_handoff_next {
+            true => bytes_remaining.max(SLOW_BYTES_PER_SECOND),
+            false => bytes_remaining,
+        },
         is_comparing: is_comparing && !is_drive_slow,
         link_bytes_per_second: is_drive_slow
             .then_some(SLOW_BYTES_PER_SECOND)

@@ -1,14 +1,15 @@
 //! Where a stream tells the agent that its peer is keeping a guest waiting, and hears what the agent makes of that.
 //!
 //! The stream sees only silence and delay. The agent can ask the peer's host and try its own drive, and so tell a
-//! peer that has failed from a machine that is busy. Either verdict only makes the stream count as lost.
+//! peer that has failed from a machine that is busy. Each verdict only makes the stream count as lost.
 
-use std::time::Duration;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use crate::sender::handle::Mirror;
 use crate::sender::planner::Lateness;
 
-/// The agent is told of a silence this long, if a guest is waiting for it to end.
+/// The agent is told of a silence or a hold this long, if a guest is waiting for it to end.
 const SUSPECT_AFTER: Duration = Duration::from_millis(200);
 
 /// Whether a stream's peer is still there.
@@ -62,6 +63,48 @@ impl Mirror {
             is_doubted
         });
         if is_gone {
+            self.status.send_modify(|status| status.is_lost = true);
+        }
+    }
+
+    /// Takes in `since` when guests have been held, and returns whether the standby counts as crawling. The agent's own
+    /// waits for the standby begin no hold, so that needs a guest which `is_waiting`.
+    pub(crate) fn note_hold(
+        &self,
+        since: Option<Instant>,
+        is_waiting: impl FnOnce() -> bool,
+        now: Instant,
+    ) -> bool {
+        let known = *self.hold.borrow();
+        let since =
+            since.filter(|at| now >= *at + SUSPECT_AFTER && (since == known || is_waiting()));
+        if since != known {
+            self.hold.send_replace(since);
+        }
+        self.is_crawling.load(SeqCst)
+    }
+
+    /// Waits until a sync standby has held its guests for a while without a break, and returns since when.
+    pub async fn await_hold(&self) -> Instant {
+        let mut hold = self.hold.subscribe();
+        let since = hold.wait_for(Option::is_some).await.ok().and_then(|it| *it);
+        since.expect("this handle keeps the sender alive")
+    }
+
+    /// Waits until the hold that began at `since` is over.
+    pub async fn await_relief(&self, since: Instant) {
+        (self
+            .hold
+            .subscribe()
+            .wait_for(|it| *it != Some(since))
+            .await)
+            .ok();
+    }
+
+    /// Says whether the standby's drive crawls. While it does, the stream goes on, but counts as lost.
+    pub fn set_crawling(&self, is_crawling: bool) {
+        self.is_crawling.store(is_crawling, SeqCst);
+        if is_crawling {
             self.status.send_modify(|status| status.is_lost = true);
         }
     }

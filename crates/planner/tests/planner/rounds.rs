@@ -38,6 +38,16 @@ fn more_than_two_moves_are_admitted_only_if_the_link_has_room() {
 }
 
 #[test]
+fn moves_that_would_end_before_their_rate_is_known_are_admitted_four_at_a_time() {
+    let count = |bytes| {
+        let mut disks = disks("s", 0..20);
+        (disks.iter_mut()).for_each(|disk| disk.allocated_bytes = bytes);
+        admitted(&plan(sites(["s", "a"]), disks).disks).len()
+    };
+    assert_eq!([LINK / 3, LINK].map(count), [4, 2]);
+}
+
+#[test]
 fn room_on_the_link_admits_no_more_if_the_guests_keep_the_devices_busy() {
     let mut busy = disks("s", 0..20);
     busy.iter_mut()

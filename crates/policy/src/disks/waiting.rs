@@ -10,9 +10,10 @@ use tidewater_ownership::{
     Wait,
 };
 
-use super::advice::{start_command, way_to_newer_copy, why_start_tears};
+use super::advice::{start_command, started_on, way_to_newer_copy, why_start_tears};
 use crate::checks::names;
 use crate::facts::proofs;
+use crate::reverts::may_be_half_reverted;
 use crate::roll_call::{self, Absentees};
 
 /// The most hosts that a wait lists. It bounds what 40,000 waiting disks take to show.
@@ -79,11 +80,12 @@ pub(crate) fn waiting(
         reason += &format!(" ({host} {trouble}, and can be waived only once its agent is stopped)");
     }
 
-    let candidates = settlement
+    let mut candidates = settlement
         .record
         .as_ref()
         .unwrap_or(record)
         .candidates(call);
+    prefer_serving(&mut candidates, wait);
     for answer in candidates.iter().filter(|it| {
         record.differs(it.location.copy) || super::upkeep::says_it_differs(cluster, &it.location)
     }) {
@@ -97,6 +99,12 @@ pub(crate) fn waiting(
         let host = &answer.location.host;
         reason += &format!(
             " (the files on {host} were copied or changed from outside, so that image may be incomplete)"
+        );
+    }
+    for answer in (candidates.iter()).filter(|it| may_be_half_reverted(cluster, &it.location)) {
+        let host = &answer.location.host;
+        reason += &format!(
+            " (the copy on {host} may lack the end of a revert, and would first go back to that snapshot)"
         );
     }
     // An owner whose files were copied vouches for less than its image may hold.
@@ -128,7 +136,13 @@ pub(crate) fn waiting(
                     " (a copy that cannot serve may be newer, so consider a new disk {way})"
                 );
             }
-            match genuine.first().filter(|_| passed_over.is_empty()) {
+            let started = started_on(cluster, record);
+            let beside_the_others = genuine.iter().find(|it| Some(&it.host) == started);
+            match beside_the_others.or(genuine.first().filter(|_| passed_over.is_empty())) {
+                Some(CopyLocation { host, .. }) if beside_the_others.is_some() => {
+                    reason += &format!(" (other disks of it are served on {host} already)");
+                    start_command(cluster, record, host)
+                }
                 Some(CopyLocation { host, .. }) => {
                     reason.extend(
                         why_start_tears(cluster, record, host).map(|why| format!(" ({why})")),
@@ -153,4 +167,69 @@ pub(crate) fn waiting(
         candidates: candidates.collect(),
         command,
     })
+}
+
+/// Puts a copy that still serves first among the `candidates`. Its guests go on writing, so a replica of its epoch can seem
+/// newer only by a later report. Where the `wait` may be for a rollback, it goes before only those at its own position.
+fn prefer_serving(candidates: &mut [&Answer], wait: &Wait) {
+    let Some(place) = candidates.iter().position(|it| it.is_serving) else {
+        return;
+    };
+    let (serving, first) = (candidates[place], candidates[0]);
+    let is_newest = match wait {
+        Wait::Operator(Obstacle::Forced(_)) => serving.epochs.won >= first.position.epoch,
+        _ => serving.position == first.position,
+    };
+    if is_newest && serving.epochs.won >= first.epochs.won {
+        candidates[..=place].rotate_right(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ownership::{CopyId, DurableEpochs, Position, Sequence};
+
+    use super::*;
+
+    fn answer(host: &str, epoch: u64, sequence: u64, is_serving: bool) -> Answer {
+        let (epoch, sequence) = (Epoch(epoch), Sequence(sequence));
+        let position = Position { epoch, sequence };
+        Answer {
+            location: CopyLocation {
+                host: host.parse().unwrap(),
+                copy: CopyId(is_serving.into()),
+            },
+            epochs: DurableEpochs {
+                won: if is_serving { epoch } else { Epoch::default() },
+                ..Default::default()
+            },
+            position,
+            furthest: position,
+            doubt: None,
+            is_serving,
+            has_point: !is_serving,
+            may_be_incomplete: false,
+            has_proof: true,
+            may_predate_registry: true,
+            notes: Default::default(),
+            kept: None,
+            no_loss_since: None,
+            size_bytes: 0,
+            attachments: Default::default(),
+        }
+    }
+
+    #[test]
+    fn an_owner_that_still_serves_is_advised_before_a_standby_whose_report_is_later() {
+        let owner = answer("cedar", 3, 10, true);
+        let forced = Wait::Operator(Obstacle::Forced(owner.location.host.clone()));
+        let is_advised = |epoch, sequence, wait: &Wait| {
+            let mut candidates = [&answer("dogwood", epoch, sequence, false), &owner];
+            prefer_serving(&mut candidates, wait);
+            candidates[0].is_serving
+        };
+        assert!(is_advised(3, 10, &forced) && is_advised(3, 12, &forced));
+        assert!(!is_advised(4, 1, &forced));
+        assert!(is_advised(3, 10, &Wait::EveryHost) && !is_advised(3, 12, &Wait::EveryHost));
+    }
 }

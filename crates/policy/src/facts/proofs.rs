@@ -2,7 +2,7 @@
 
 use tidewater_api::agent::{CopyReport, Report};
 use tidewater_cluster::{Cluster, reported_copies};
-use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, DriveId, HostName};
+use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, DriveId, HostName, SnapshotReport};
 
 /// Returns whether `copy` can prove that the registry granted it the epoch that it says it has won.
 pub(crate) fn has_proof(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> bool {
@@ -67,7 +67,13 @@ pub fn comes_to_need_proofs(cluster: &Cluster, host: &HostName, report: &Report)
         return false;
     }
     let is_taken_in = |copy: &CopyReport| match catalog.disks.get(&copy.disk) {
-        Some(record) => !record.is_hearsay(),
+        Some(record) => {
+            let is_known = |id: &_| record.wants_snapshot(*id) || record.snapshots.is_deleted(*id);
+            let SnapshotReport {
+                held, is_unread, ..
+            } = &copy.snapshots;
+            !record.is_hearsay() && (record.deleted || (!is_unread && held.iter().all(is_known)))
+        }
         None => catalog.tombstones.contains_key(&copy.disk),
     };
     let mut drives = report.registration.drives.clone();

@@ -7,7 +7,7 @@
 
 use tidewater_cluster::{Cluster, may_hold_data};
 use tidewater_ownership::{
-    CopyLocation, DiskRecord, Retired, Role, Snapshot, SnapshotId, SnapshotReport,
+    CopyLocation, DiskRecord, Retired, Role, Snapshot, SnapshotId, SnapshotReport, Whereabouts,
 };
 
 use super::{proofs, units};
@@ -31,6 +31,7 @@ fn holds(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation, id: Snapshot
 /// Whether only its own host says that the copy `at` is one of this disk. Any host can have a copy listed as found.
 fn is_hearsay(cluster: &Cluster, record: &DiskRecord, at: &CopyLocation) -> bool {
     record.retired_copy(at.copy).is_some_and(|it| it.was_found)
+        && !record.snapshots.believed.contains(&at.copy)
         && cluster.copy_report(at).is_some()
         && !proofs::is_proven(cluster, record, at)
 }
@@ -74,6 +75,31 @@ pub fn holders<'a>(
     copies(cluster, record).filter(move |at| holds(cluster, record, at, id))
 }
 
+/// Says for any of the disk's snapshots whether it can be read. The reports are looked up only once.
+pub(crate) fn whereabouts<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> impl Fn(&Snapshot) -> Whereabouts + 'a {
+    // The removal of a host is an operator's word that its copies are gone.
+    let present = copies(cluster, record).filter(|at| cluster.catalog.hosts.contains_key(&at.host));
+    let reports = Vec::from_iter(present.map(|at| {
+        let is_readable = cluster.is_up(&at.host) && !record.differs(at.copy);
+        (report(cluster, at), is_readable, may_hold_data(cluster, at))
+    }));
+    move |snapshot| {
+        let mut found = Whereabouts::Lost;
+        for (report, is_readable, may_hold_data) in &reports {
+            match report.map(|it| it.holds(snapshot.id)) {
+                Some(true) if *is_readable => return Whereabouts::Held,
+                Some(true) => found = Whereabouts::Unknown,
+                None if *may_hold_data => found = Whereabouts::Unknown,
+                Some(false) | None => {}
+            }
+        }
+        found
+    }
+}
+
 /// Whether the copy `at`, which is neither the owner nor the standby, may hold a snapshot that those are not known to hold.
 pub(crate) fn may_hold_last_snapshot(
     cluster: &Cluster,
@@ -83,8 +109,7 @@ pub(crate) fn may_hold_last_snapshot(
     let snapshots = &record.snapshots;
     let is_needed = |id: SnapshotId| {
         let mut survivors = (record.standby.iter().map(|it| &it.location)).chain([&record.owner]);
-        !survivors.any(|it| holds(cluster, record, it, id))
-            && !snapshots.deleted.iter().any(|(deleted, _)| *deleted == id)
+        !survivors.any(|it| holds(cluster, record, it, id)) && !snapshots.is_deleted(id)
     };
     // The removal of a host is an operator's word that its copies are gone.
     if record.deleted || !cluster.catalog.hosts.contains_key(&at.host) {

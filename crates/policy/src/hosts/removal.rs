@@ -8,7 +8,8 @@ use tidewater_cluster::{ApiResult, Cluster, Soundness, soundness};
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, HostName, KeepReason};
 
 use crate::changes::keep;
-use crate::disks::{keep_unreached_copy, revise};
+use crate::disks::{keep_unreached_copy, rely_on, revise};
+use crate::facts::snapshots::may_hold_last_snapshot;
 
 /// The next step for each record that `host`, which is gone for good, must still leave.
 ///
@@ -21,6 +22,11 @@ pub fn removal_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<Regist
         let changes = next_removal_changes(cluster, record, host);
         if !changes.is_empty() {
             let mut update = revise(cluster, record, &changes)?;
+            if let [Change::Discard { copy }, Change::Release { .. }] = changes[..]
+                && let Some(retired) = record.retired_copy(copy)
+            {
+                update = rely_on(cluster, update, record, &record.owner, &retired.location)?;
+            }
             if changes.contains(&Change::RemoveStandby) {
                 let lost = LostStandby::new(host, record);
                 update = update.put(&record.id, &lost);
@@ -62,11 +68,19 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
         .filter(|retired| retired.discard || retired.kept.is_none());
     if let Some(retired) = retired.find(|retired| retired.location.host == *host) {
         let copy = retired.location.copy;
-        return vec![match retired.owned {
+        let change = match retired.owned {
             _ if retired.is_awaited => Change::Dismiss { copy },
             _ if retired.discard => Change::Release { copy },
             owned => keep_if_needed(&retired.location, owned).unwrap_or(Change::Discard { copy }),
-        }];
+        };
+        // The last holder of a snapshot may not be left discarded, so it goes in one step.
+        let is_last = change == Change::Discard { copy }
+            && may_hold_last_snapshot(cluster, record, &retired.location);
+        return Vec::from_iter(
+            [change]
+                .into_iter()
+                .chain(is_last.then_some(Change::Release { copy })),
+        );
     }
     let Some(standby) = &record.standby else {
         return Vec::new();

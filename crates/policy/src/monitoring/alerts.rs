@@ -88,8 +88,13 @@ fn check_waiting_disks(cluster: &Cluster, firing: &mut Firing) {
                 .push((record, waiting));
         }
     }
+    // While a large fleet's first reports still pour in, most of the hosts that are waited for are about to answer.
+    let is_early = cluster.fleet.is_still_gathering(cluster.now);
     let mut fire = |disk, host, subject: &str, waiting: &Waiting| {
         let key = (AlertKind::DiskWaiting, disk, host);
+        if is_early && !cluster.fleet.alerts.contains_key(&key) {
+            return;
+        }
         firing.commands.insert(key.clone(), waiting.command.clone());
         firing.messages.insert(key, explain_wait(subject, waiting));
     };
@@ -178,6 +183,12 @@ fn check_blocked_disks(cluster: &Cluster, firing: &mut Firing) {
         }
     }
     for (host, disks) in by_host {
+        let key = (AlertKind::MoveStuck, None, Some(host.clone()));
+        if !cluster.fleet.alerts.contains_key(&key)
+            && firing.silences.stand_in(cluster, key.0, &[host])
+        {
+            continue;
+        }
         let (disk, reason) = disks.first_key_value().expect("it is not empty");
         let others = match disks.len() - 1 {
             0 => String::new(),
@@ -199,6 +210,7 @@ pub fn check_hosts(cluster: &Cluster, hosts: &[HostName], firing: &mut Firing) {
         check_host(cluster, host, firing);
         check_guests(cluster, host, firing);
         check_machines(cluster, host, firing);
+        super::snapshot_alerts::check_schedules(cluster, host, firing);
         super::snapshot_alerts::check_snapshots(cluster, host, firing);
         if firing.messages.len() > count {
             firing.raised_by.push(host.clone());

@@ -24,6 +24,8 @@ pub use self::round::{Basis, PlannerInput, Steering, carry_out, contenders};
 /// this order meets each once.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Subject {
+    /// A host and every group on it. The thread that applies reports has no time to list those.
+    AllOn(HostName),
     Host(HostName),
     Group(Group),
     Intent(String),

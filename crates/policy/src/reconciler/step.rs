@@ -94,6 +94,7 @@ impl Next {
 pub fn step(cluster: &Cluster, subject: &Subject) -> Next {
     let mut next = Next::default();
     match subject {
+        Subject::AllOn(host) => next.affected.extend(super::wakeups::all_on(cluster, host)),
         Subject::Host(host) => step_host(cluster, host, &mut next),
         Subject::Group(group) => step_group(cluster, group, &mut next),
         Subject::Intent(id) => step_intent(cluster, id, &mut next),
@@ -143,11 +144,14 @@ fn step_disk(cluster: &Cluster, record: &Versioned<DiskRecord>, next: &mut Next)
     next.change(cluster, record, disks::keep_unreached_copy(cluster, record));
     next.change(cluster, record, crate::snapshots::expiries(record));
     next.updates.extend(crate::reverts::decide(cluster, record));
+    next.updates
+        .extend(crate::failover::release_rewound(cluster, record));
     let pruning = standbys::prune_unit(cluster, record);
     next.updates
         .extend(pruning.or_else(|| standbys::follow_unit(cluster, record)));
     let index = &cluster.catalog.index;
     next.wait_if(index.uninitialized.contains(&record.id), Wait::Creation);
+    next.wait_if(record.rewind_to.is_some() && !record.deleted, Wait::Records);
     next.wait_if(index.reusing.contains(&record.id), Wait::Replacement);
     next.wait_if(!record.snapshots.pending.is_empty(), Wait::Records);
     next.wait_if(crate::reverts::waiting(record).is_some(), Wait::Records);

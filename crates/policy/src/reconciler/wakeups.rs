@@ -57,7 +57,7 @@ pub fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> Vec<Sub
         previous.is_up(cluster.now) && has_same_copies
     });
     let Some(previous) = previous else {
-        return all_on(cluster, host).collect();
+        return vec![Subject::AllOn(host.clone())];
     };
     let moves = report.moves.iter().filter(|now| {
         (previous.moves.get(&now.id)).is_none_or(|before| {
@@ -92,7 +92,7 @@ pub fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> Vec<Sub
 /// Like [`of_report`], for a pulse.
 pub fn of_pulse(cluster: &Cluster, host: &HostName, pulse: &Pulse) -> Vec<Subject> {
     if !cluster.is_up(host) {
-        return all_on(cluster, host).collect();
+        return vec![Subject::AllOn(host.clone())];
     }
     let standbys = pulse.standbys.iter().filter(|it| is_news(cluster, it));
     let records = cluster.catalog.records(standbys.map(|it| &it.disk));
@@ -131,7 +131,7 @@ pub fn of_verdict(catalog: &Catalog, host: &HostName) -> Vec<Subject> {
     groups.map(Subject::Group).collect()
 }
 
-fn all_on(cluster: &Cluster, host: &HostName) -> impl Iterator<Item = Subject> {
+pub(super) fn all_on(cluster: &Cluster, host: &HostName) -> impl Iterator<Item = Subject> {
     groups_on(cluster, host).chain([Subject::Host(host.clone())])
 }
 
@@ -142,6 +142,7 @@ fn differs(before: &CopyReport, now: &CopyReport) -> bool {
             it.error.is_some(),
             it.imported_path.is_some(),
             it.is_retiring,
+            it.rewind.is_some(),
         ];
         let health = (it.fault_kind, it.examined_for);
         (it.state, it.drive, it.epochs.won, flags, health)

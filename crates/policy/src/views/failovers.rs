@@ -11,6 +11,7 @@ use crate::checks::explain_wait;
 use crate::disks::{recovery_advice, start_command};
 use crate::facts::machines;
 use crate::failover::{self, Choice, DISKS_PER_STEP_MAX, Group, Obstacle, Terms};
+use crate::reverts::may_be_half_reverted;
 use crate::standbys::PromotionObstacle;
 
 /// The latest failover of `host`.
@@ -21,7 +22,7 @@ pub fn failover(cluster: &Cluster, host: &HostName) -> ApiResult<Failover> {
     let promotions =
         (entry.groups.iter()).flat_map(|it| it.promotions.keys().chain(it.losses.keys()));
     let losses = entry.groups.iter().flat_map(|it| &it.losses);
-    let losses = losses.filter_map(|(id, lost)| Some(loss(catalog.disks.get(id)?, *lost)));
+    let losses = losses.filter_map(|(id, lost)| Some(loss(cluster, catalog.disks.get(id)?, *lost)));
     let promoted = (catalog.records(promotions)).filter(|record| record.owner.host != *host);
     let attached = entry.groups.iter().flat_map(|group| &group.attached);
     let fenced = (catalog.records(attached)).filter(|it| it.attachments.on(host).is_none());
@@ -80,8 +81,9 @@ pub fn failover_plan(
     for group in failover::groups(cluster, host) {
         let choice = failover::choose(cluster, &group, &entry, asked_at);
         let lossy = group.owned().filter(|_| choice != Choice::Accept);
-        (plan.losses)
-            .extend(lossy.filter_map(|it| Some(loss(it, failover::estimate(cluster, it).ok()?))));
+        (plan.losses).extend(
+            lossy.filter_map(|it| Some(loss(cluster, it, failover::estimate(cluster, it).ok()?))),
+        );
         if matches!(choice, Choice::Accept | Choice::AcceptLoss) {
             plan.promoted
                 .extend(group.owned().map(|it| it.name.clone()));
@@ -94,8 +96,17 @@ pub fn failover_plan(
     plan
 }
 
-fn loss(record: &DiskRecord, lost: LostWrites) -> Loss {
+/// Whether the disk's standby would have to finish a revert if it took over, or has taken over and is doing so.
+fn repeats_revert(cluster: &Cluster, record: &DiskRecord) -> bool {
+    record.attachments.reverting().is_some()
+        || (record.standby.as_ref()).is_some_and(|it| {
+            cluster.is_up(&it.location.host) && may_be_half_reverted(cluster, &it.location)
+        })
+}
+
+fn loss(cluster: &Cluster, record: &DiskRecord, lost: LostWrites) -> Loss {
     Loss {
+        repeats_revert: repeats_revert(cluster, record),
         disk: record.name.clone(),
         loss_seconds: lost.seconds,
         point_taken_at: lost.point_taken_at,
@@ -107,8 +118,12 @@ fn loss_advice(cluster: &Cluster, entry: &FailoverEntry, record: &DiskRecord) ->
     let is_asked = entry.loss_seconds_max.is_some() && record.standby.is_some();
     match failover::estimate(cluster, record) {
         Ok(LostWrites { seconds, .. }) if entry.loss_seconds_max < Some(seconds) => format!(
-            ". To keep its name, and lose any writes of the last {seconds} s, give --accept-loss {}m within two minutes",
-            seconds.div_ceil(60) + 2
+            ". To keep its name, and lose any writes of the last {seconds} s, give --accept-loss {}m within two minutes{}",
+            seconds.div_ceil(60) + 2,
+            match repeats_revert(cluster, record) {
+                true => ". It then goes back to the snapshot of its last revert",
+                false => "",
+            }
         ),
         Err(why) if is_asked => format!(". No loss can be accepted, because {why}"),
         _ => String::new(),
@@ -169,7 +184,10 @@ fn blockage(cluster: &Cluster, host: &HostName, entry: &FailoverEntry) -> Option
                 "{} is on {owner}, which does not serve it",
                 record.name
             )),
-            None => hung_drive(cluster, &record.owner),
+            None => hung_drive(cluster, &record.owner).or_else(|| {
+                let error = cluster.copy_report(&record.owner)?.error.as_ref()?;
+                (record.rewind_to).map(|_| format!("{} on {owner} {error}", record.name))
+            }),
         }
     };
     let active = entry.groups.iter().filter(|group| group.is_active());

@@ -43,6 +43,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// handoff waits for its transaction, so this is short. It and the next value are judgements, and
 /// `journal/registry.md` has the failover times that they give.
 const PAUSE_AFTER_SILENCE: Duration = Duration::from_millis(300);
+/// The same for a transaction of more than this many operations. No guest waits for one, and its copies would slow all else.
+const PAUSE_IF_LARGE: Duration = Duration::from_secs(2);
+const SMALL_OPERATIONS_MAX: usize = 64;
 /// How long after a member's error the next one is asked.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(30);
 /// After a conflict, how long to wait for the other open attempts. One of them may have committed,
@@ -142,7 +145,11 @@ impl Cluster {
     /// Commits a transaction through whichever member responds first. The transaction's writes must
     /// make its own conditions false for good, because several members may receive it.
     pub(super) async fn commit_racing(&self, transaction: Txn) -> Result<Outcome, Error> {
-        let mut race = Race::new(self, transaction);
+        let pause = match transaction.success.len() > SMALL_OPERATIONS_MAX {
+            true => PAUSE_IF_LARGE,
+            false => PAUSE_AFTER_SILENCE,
+        };
+        let mut race = Race::new(self, transaction, pause);
         let mut conflict = false;
         while let Some((_, response)) = race.next_response().await {
             if response.succeeded {
@@ -197,9 +204,11 @@ impl Cluster {
 
     /// Sends a request to one member, and shows the response to the monitor of the run.
     async fn call<M: Method>(&self, member: &Member, request: M) -> Result<M::Response, Failure> {
+        let sent_at = Instant::now();
         let (connection, response) = member.on_one_connection(member.call(request)).await?;
         if let Some(response) = M::as_transaction(&response) {
             self.run.observe(connection, response);
+            *member.last_answer.lock() = Some((sent_at, Instant::now()));
         }
         Ok(response)
     }
@@ -208,7 +217,7 @@ impl Cluster {
         &self,
         request: M,
     ) -> Result<(Arc<Member>, M::Response), Error> {
-        let mut race = Race::new(self, request);
+        let mut race = Race::new(self, request, PAUSE_AFTER_SILENCE);
         let response = race.next_response().await;
         response.ok_or_else(|| not_applied(race.into_failure()))
     }
@@ -248,6 +257,10 @@ struct Race<'a, M: Method> {
     next_member: usize,
     /// When the next member is asked, or `None` if no more attempts are to be made.
     next_attempt: Option<Instant>,
+    /// How long a member may be silent.
+    pause: Duration,
+    /// The member of the latest attempt, and when that began, unless any has failed since.
+    awaited: Option<(usize, Instant)>,
     deadline: Instant,
     /// Whether an attempt has failed in a way that leaves its effect unknown.
     failed_in_doubt: bool,
@@ -255,7 +268,7 @@ struct Race<'a, M: Method> {
 }
 
 impl<'a, M: Method> Race<'a, M> {
-    fn new(cluster: &'a Cluster, request: M) -> Self {
+    fn new(cluster: &'a Cluster, request: M, pause: Duration) -> Self {
         let members = cluster.members.usable();
         let mut race = Self {
             cluster,
@@ -264,6 +277,8 @@ impl<'a, M: Method> Race<'a, M> {
             next_member: cluster.preferred.load(Relaxed) % members.len(),
             members,
             next_attempt: None,
+            pause,
+            awaited: None,
             deadline: Instant::now() + REQUEST_TIMEOUT,
             failed_in_doubt: false,
             last_failure: None,
@@ -292,24 +307,37 @@ impl<'a, M: Method> Race<'a, M> {
                 },
                 () = sleep_until(self.deadline) => break,
                 () = sleep_until(next_attempt.unwrap_or(self.deadline)), if next_attempt.is_some() => {
-                    self.attempt();
+                    match self.queue_advanced_at() {
+                        Some(at) => self.next_attempt = Some(at + PAUSE_AFTER_SILENCE),
+                        None => self.attempt(),
+                    }
                 }
             }
         }
         None
     }
 
+    /// When the awaited member answered an earlier request, if it has just done so. It is then only slow, and a copy of
+    /// this request would make it slower.
+    fn queue_advanced_at(&self) -> Option<Instant> {
+        let (index, began) = self.awaited?;
+        let (sent_at, answered_at) = (*self.members[index].last_answer.lock())?;
+        (sent_at < began && answered_at.elapsed() < PAUSE_AFTER_SILENCE).then_some(answered_at)
+    }
+
     fn attempt(&mut self) {
         let index = self.next_member;
+        self.awaited = Some((index, Instant::now()));
         let request = self.request.clone();
         let (cluster, member) = (self.cluster, self.members[index].clone());
         let attempt = async move { (index, cluster.call(&member, request).await) };
         self.attempts.push(Box::pin(attempt));
         self.next_member = (index + 1) % self.members.len();
-        self.next_attempt = Some(Instant::now() + PAUSE_AFTER_SILENCE);
+        self.next_attempt = Some(Instant::now() + self.pause);
     }
 
     fn failed(&mut self, failure: Failure) {
+        self.awaited = None;
         let soon = Instant::now() + PAUSE_AFTER_FAILURE;
         self.next_attempt = match failure.kind {
             FailureKind::NotProposed | FailureKind::Unknown => {

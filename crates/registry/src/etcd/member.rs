@@ -44,6 +44,8 @@ pub(super) struct Member {
     /// The id that the member at this address last gave in a round, or zero.
     pub id: AtomicU64,
     pub findings: Findings,
+    /// When the transaction that it has answered last was sent, and when it was answered.
+    pub last_answer: parking_lot::Mutex<Option<(tokio::time::Instant, tokio::time::Instant)>>,
     pub connector: Arc<Connector>,
     channel: Channel,
     /// The number of the channel's latest connection.
@@ -91,6 +93,7 @@ impl Member {
             address,
             id: AtomicU64::new(0),
             findings: Findings::default(),
+            last_answer: Default::default(),
             connector: connector.clone(),
             channel,
             connection,

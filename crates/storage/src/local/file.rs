@@ -236,13 +236,23 @@ impl LocalFile {
     /// A failure only skips the allocation. The write that follows reports any error that matters.
     /// Returns whether it has tried.
     fn allocate_if_isolated(&self, bytes: ByteRange) -> bool {
-        let nearby = bytes.start.saturating_sub(NEARBY_BYTES)..bytes.end;
-        let is_isolated = !self.takes_space(&nearby)
-            || !(self.takes_space(&bytes) || extent_map::has_written_blocks(&self.plain, &nearby));
-        if is_isolated && let Err(error) = self.allocate(bytes) {
-            tracing::debug!(%error, "cannot allocate blocks ahead of a write");
+        let is_isolated = self.is_isolated(&bytes);
+        if is_isolated {
+            self.allocate_ahead(bytes);
         }
         is_isolated
+    }
+
+    fn is_isolated(&self, bytes: &ByteRange) -> bool {
+        let nearby = bytes.start.saturating_sub(NEARBY_BYTES)..bytes.end;
+        !self.takes_space(&nearby)
+            || !(self.takes_space(bytes) || extent_map::has_written_blocks(&self.plain, &nearby))
+    }
+
+    fn allocate_ahead(&self, bytes: ByteRange) {
+        if let Err(error) = self.allocate(bytes) {
+            tracing::debug!(%error, "cannot allocate blocks ahead of a write");
+        }
     }
 
     #[expect(clippy::disallowed_methods, reason = "it blocks")]
@@ -531,15 +541,24 @@ impl File for LocalFile {
         self.has_allocated_late.load(Ordering::Relaxed)
     }
 
-    /// An allocation on ext4 waits for all of the file's reads and writes, and keeps later ones waiting.
+    /// An allocation on ext4 waits for all of the file's reads and writes, and keeps later ones waiting. Those would slip in
+    /// between two allocations, and each would wait anew. So several take the whole file once, as a trim of all of it would.
+    #[expect(clippy::disallowed_methods, reason = "it blocks")]
     fn expect_writes(&self, runs: &RangeSet) {
-        if self.is_huge_on_ext4() {
-            let allocated = runs
-                .iter()
-                .filter(|run| self.allocate_if_isolated(run.clone()));
-            if allocated.count() == 0 {
-                self.has_allocated_late.store(false, Ordering::Relaxed);
-            }
+        if !self.is_huge_on_ext4() {
+            return;
+        }
+        let isolated = Vec::from_iter(runs.iter().filter(|run| self.is_isolated(run)));
+        if isolated.is_empty() {
+            self.has_allocated_late.store(false, Ordering::Relaxed);
+        }
+        let direct = self.direct().ok().filter(|_| isolated.len() > 1);
+        let guard = direct.map(|it| it.range_lock.enqueue(0..u64::MAX, Access::Write));
+        if let Some(guard) = &guard {
+            block_on(guard.granted());
+        }
+        for run in isolated {
+            self.allocate_ahead(run);
         }
     }
 

@@ -47,6 +47,7 @@ const UNFINISHED_TIMEOUT: Duration = Duration::from_secs(5);
 
 // These are from the kernel's `io_uring.h`. Linux 6.5 has them all.
 const SETUP_CQSIZE: u32 = 1 << 3;
+const SETUP_COOP_TASKRUN: u32 = 1 << 8;
 const SETUP_NO_MMAP: u32 = 1 << 14;
 const ENTER_GETEVENTS: u32 = 1;
 const OP_WRITEV: u8 = 2;
@@ -508,7 +509,9 @@ impl Ring {
         let (first, second) = slot.split_at(page_bytes() / 8);
         let mut parameters = Parameters {
             completion_entries: 1,
-            flags: SETUP_CQSIZE | SETUP_NO_MMAP,
+            // The result is posted at the thread's next system call, or as it is killed. Interrupting a thread
+            // that polls would take longer (`journal/commits-beside-a-copy.md`).
+            flags: SETUP_CQSIZE | SETUP_NO_MMAP | SETUP_COOP_TASKRUN,
             ..Parameters::default()
         };
         parameters.completions.memory = first.as_ptr().expose_provenance() as u64;

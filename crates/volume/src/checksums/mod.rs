@@ -22,7 +22,6 @@
 
 mod after_kill;
 mod cache;
-mod crash;
 mod damage;
 mod file;
 mod listing;
@@ -44,7 +43,6 @@ use parking_lot::Mutex;
 use tidewater_ownership::DiskName;
 
 pub use self::cache::set_checksum_cache_bytes;
-pub(crate) use self::crash::Crash;
 pub(crate) use self::listing::{Listing, ListingLog};
 use self::log::{Log, Logged, Settlement, SumsEntry, read_damage, runs_of, store_damage};
 pub(crate) use self::state::Intent;
@@ -59,7 +57,8 @@ use crate::image::Image;
 use crate::provenance::seal;
 use crate::state::Identity;
 use crate::storage::{
-    Directory, File, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space, unblock,
+    Directory, File, FileTime, HOLE_MAP_FILE, RangeLock, block_on, is_corrupt, is_out_of_space,
+    unblock,
 };
 use crate::units::{BlockRange, BlockSet, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
@@ -106,6 +105,15 @@ pub struct Checksums {
     state: Arc<Mutex<State>>,
 }
 
+/// What a copy's other files tell its checksums about the blocks that a crash has left open.
+pub(crate) trait LastRun {
+    /// Returns the time of the image's last write, if it is known to have kept its unsynced writes.
+    fn cached(&self) -> Option<FileTime>;
+
+    /// Returns the blocks of the records in `listing`, unless any of those may be lost. It blocks.
+    fn blocks_of(&self, directory: &dyn Directory, listing: Listing) -> io::Result<Option<Runs>>;
+}
+
 impl Checksums {
     /// Opens the checksums of the image in `file`. If it has none, or their log is damaged, all its data is unproven.
     /// A drive that fails as a whole is waited for, because the log may be all that knows of some damage.
@@ -113,7 +121,7 @@ impl Checksums {
         directory: &Arc<dyn Directory>,
         disk: &DiskName,
         file: Arc<dyn File>,
-        crash: &Crash,
+        crash: &dyn LastRun,
     ) -> io::Result<Self> {
         let length = file.length()?;
         // A page whose write-back once failed looks clean, and a checksum of it would not fit what the drive has.
@@ -157,7 +165,7 @@ impl Checksums {
             if let Some(listed) = Written::recover(&**directory, end)? {
                 let written = listed.blocks();
                 last.open = runs_of(&written);
-                if let Some(modified) = crash.cached {
+                if let Some(modified) = crash.cached() {
                     changes = listed.into_changes(&file, modified)?;
                     // The list of damaged blocks may be from before their writes.
                     let damaged = last.damaged.keys().map(|it| BlockRange::single(*it));
@@ -213,7 +221,7 @@ impl Checksums {
         directory: &Arc<dyn Directory>,
         identity: &Identity,
         file: &Arc<dyn File>,
-        crash: &Crash,
+        crash: &dyn LastRun,
         wrong: &[ByteRange],
     ) -> io::Result<bool> {
         let log = directory.metadata(Path::new(LOG_FILE));
@@ -235,7 +243,7 @@ impl Checksums {
         directory: &Arc<dyn Directory>,
         identity: &Identity,
         file: &Arc<dyn File>,
-        crash: &Crash,
+        crash: &dyn LastRun,
         wrong: &[ByteRange],
     ) -> io::Result<()> {
         let sums = Self::open(directory, &identity.name, Arc::clone(file), crash)?;

@@ -522,28 +522,48 @@ impl Checksums {
     /// The data may come from any copy at any time, because the checksum decides. The disk's contents do not
     /// change, so no log, replica or frozen view needs to hear of this. A crash leaves the block listed as damaged.
     pub fn repair(&self, block: u64, data: Bytes) -> io::Result<bool> {
+        Ok(self.repair_all(vec![(block, data)])? == [block])
+    }
+
+    /// Like [`Checksums::repair`] for each of `blocks`, which share one set of syncs. Returns those that were repaired.
+    pub fn repair_all(&self, blocks: Vec<(u64, Bytes)>) -> io::Result<Vec<u64>> {
         let _upkeep = self.interrupt_upkeep()?;
+        let (mut repaired, mut has_written) = (Vec::new(), false);
+        let result = blocks.into_iter().try_for_each(|(block, data)| {
+            let outcome = self.write_repair(block, data)?;
+            has_written |= outcome.is_some();
+            repaired.extend((outcome == Some(true)).then_some(block));
+            Ok(())
+        });
+        let settled = if has_written {
+            self.settle_damage()
+        } else {
+            Ok(())
+        };
+        result.and(settled).map(|()| repaired)
+    }
+
+    /// Writes `data` if it repairs `block`, and then returns whether the drive has kept it.
+    fn write_repair(&self, block: u64, data: Bytes) -> io::Result<Option<bool>> {
         let blocks = BlockRange::single(block);
         let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
         let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
         block_on(range.granted());
         let damage = self.state.lock().damaged.get(&block).copied();
         let Some(damage) = damage.filter(|_| data.len() as u64 == bytes.end - bytes.start) else {
-            return Ok(false);
+            return Ok(None);
         };
         let present = match damage.overwritten {
             0 => Buffer::new(0),
             _ => block_on(Arc::clone(&self.file).submit(Operation::Read(bytes.clone())))?,
         };
         if !damage.is_repaired_by(&data, &present) {
-            return Ok(false);
+            return Ok(None);
         }
         block_on(Arc::clone(&self.file).submit(Operation::write(bytes.start, data)))?;
         // The drive has been wrong here before.
         self.examine(blocks)?;
-        let is_repaired = !self.state.lock().damaged.contains_key(&block);
-        drop(range);
-        self.settle_damage().map(|()| is_repaired)
+        Ok(Some(!self.state.lock().damaged.contains_key(&block)))
     }
 }
 

@@ -26,6 +26,9 @@ const COST_BYTES_MIN: u64 = 32 << 10;
 /// A write counts as this many times smaller. It spends most of its time in the file system, which
 /// must find blocks for it, and not on the drive.
 const WRITE_DISCOUNT: u64 = 4;
+/// Writes may have one part in this many of the copies' queue, even while reads fill all of it. Inspections do that, and a
+/// stream that was left one write at a time held its guest for 0.6 s (`journal/return-times.md`).
+const WRITE_SHARE: u64 = 2;
 /// The size of the copies' requests. Smaller ones would waste the drive's time, and larger ones gain
 /// nothing.
 const REQUEST_BYTES_MIN: u64 = 128 << 10;
@@ -40,6 +43,8 @@ const PERIOD: Duration = Duration::from_millis(10);
 #[derive(Debug, Default)]
 pub struct DriveQueue {
     guest_requests: AtomicU64,
+    /// The cost of the writes that have a [`Turn`].
+    write_cost_bytes: AtomicU64,
     /// The highest value of `guest_requests` in the current period.
     guest_peak: AtomicU64,
     guest_slowness: guests::Slowness,
@@ -82,6 +87,7 @@ pub struct CopyQueue {
 /// Counts as one request of a copy until it is dropped.
 pub(crate) struct Turn<'a> {
     queue: &'a CopyQueue,
+    access: Access,
     cost_bytes: u64,
     began: Instant,
 }
@@ -169,7 +175,7 @@ impl CopyQueue {
             let request_ended = self.request_ended.notified();
             let has_requests = self.requests.load(Relaxed) > 0;
             let now = Instant::now();
-            if (self.drive.state(now).rule).try_begin(cost_bytes, has_requests, now) {
+            if self.try_begin(access, cost_bytes, has_requests, now) {
                 break;
             }
             request_ended.await;
@@ -177,9 +183,26 @@ impl CopyQueue {
         self.requests.fetch_add(1, Relaxed);
         Turn {
             queue: self,
+            access,
             cost_bytes,
             began: Instant::now(),
         }
+    }
+
+    fn try_begin(&self, access: Access, cost_bytes: u64, has_requests: bool, now: Instant) -> bool {
+        let (rule, written) = (
+            &mut self.drive.state(now).rule,
+            &self.drive.write_cost_bytes,
+        );
+        let is_write = access == Access::Write;
+        let is_within_share = is_write
+            && rule.slow_room(now).is_none()
+            && written.load(Relaxed) + cost_bytes <= rule.limit_bytes(now) / WRITE_SHARE;
+        let may_go = rule.try_begin(cost_bytes, has_requests && !is_within_share, now);
+        if may_go && is_write {
+            written.fetch_add(cost_bytes, Relaxed);
+        }
+        may_go
     }
 }
 
@@ -187,6 +210,9 @@ impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let queue = self.queue;
         queue.drive.end_copy_request(self.cost_bytes, self.began);
+        if self.access == Access::Write {
+            (queue.drive.write_cost_bytes).fetch_sub(self.cost_bytes, Relaxed);
+        }
         queue.requests.fetch_sub(1, Relaxed);
         queue.request_ended.notify_waiters();
     }
@@ -196,5 +222,35 @@ fn discount(access: Access) -> u64 {
     match access {
         Access::Read => 1,
         Access::Write => WRITE_DISCOUNT,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    /// Takes all the turns that `queue` is given without waiting.
+    fn turns(queue: &CopyQueue, access: Access, bytes: u64) -> Vec<Turn<'_>> {
+        Vec::from_iter(std::iter::from_fn(|| {
+            queue.turn(access, bytes).now_or_never()
+        }))
+    }
+
+    #[test]
+    fn small_writes_go_many_at_once_while_inspections_fill_the_queue() {
+        let drive = Arc::default();
+        let [one, other, readers @ ..] = &[(); 6].map(|()| CopyQueue::new(&drive));
+        let reads = readers
+            .each_ref()
+            .map(|it| turns(it, Access::Read, 1 << 20));
+        assert_eq!(reads.each_ref().map(Vec::len), [2, 1, 1, 1]);
+
+        let writes = turns(one, Access::Write, 4096);
+        assert_eq!(writes.len(), 128);
+        assert_eq!(turns(other, Access::Write, 4096).len(), 1);
+        drop(writes);
+        assert_eq!(turns(other, Access::Write, 4096).len(), 128);
     }
 }

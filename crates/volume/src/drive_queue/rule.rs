@@ -47,6 +47,8 @@ pub struct SlowRoom {
 pub(super) struct Rule {
     queued_bytes: u64,
     queued_requests: u64,
+    /// What lanes count their own frames as, among those requests.
+    pub frame_bytes: u64,
     /// When that number last changed, and for how long it had been above zero by then.
     changed_at: Option<Instant>,
     occupied: Duration,

@@ -18,7 +18,7 @@ use crate::storage::{Operation, block_on, is_media_error, sync_and_evict, zeroes
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, block_count, in_memory};
 
 /// A batch is ended at this many entries, which bounds what recovery must read to about 16 MiB.
-const BATCH_ENTRIES_MAX: usize = 4096;
+pub(super) const BATCH_ENTRIES_MAX: usize = 4096;
 
 /// Old blocks on their way to a layer. Each [`Saved::Data`] comes with a whole block.
 #[derive(Debug, Default)]
@@ -296,6 +296,10 @@ impl Appender {
             }
         }
         results.collect()
+    }
+
+    pub(super) fn batch_entries(&self) -> usize {
+        self.batch.len()
     }
 
     /// Whether the batch should be ended before more is added.

@@ -3,34 +3,55 @@
 //! Invariant: a snapshot is no better than the image that it shares its blocks with. Suppose that a repair finds a standby's
 //! block 7 to differ from its owner's. Its snapshots may have had the wrong block too, and the repair would save that for good.
 //! So the copy *doubts* them all. It keeps each, since that may be the last, until its owner has sent it anew.
+//! Nobody sends an owner's anew, nor those that a standby has taken, so the copy reports these as damaged.
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidewater_ownership::SnapshotId;
 
-use super::History;
 use super::chain::DOUBT_FILE;
+use super::{History, Holder};
 use crate::checksums::{remove_files, sums_of};
 use crate::error::Corruption;
 use crate::image::Image;
-use crate::storage::{Directory, is_media_error, reuse_or_create};
+use crate::storage::{Directory, File, is_media_error, reuse_or_create};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory, within};
 use crate::write_op::WriteOp;
 
-/// What a copy doubts. Only that it does outlasts a restart.
+/// This is far more than the ids of all that a copy can hold.
+const FILE_BYTES_MAX: u64 = 64 << 10;
+
+/// What a copy doubts. Its file exists while there is any doubt, and lists the ids that are `renewed`.
 #[derive(Debug)]
 pub(super) struct Doubt {
-    /// The snapshots that have been received since the last reason for doubt, if there is any doubt.
-    renewed: Option<Vec<SnapshotId>>,
-    count: u64,
+    /// The snapshots that have been taken or received since the last reason for doubt, if there is any doubt. The lock is never held
+    /// over I/O.
+    renewed: Mutex<Option<Vec<SnapshotId>>>,
+    /// How many reasons there have been. The lock is held while the file changes.
+    count: Mutex<u64>,
 }
 
 impl Doubt {
     pub(super) fn load(directory: &dyn Directory) -> io::Result<Self> {
-        let renewed = directory.open(Path::new(DOUBT_FILE))?.map(|_| Vec::new());
-        Ok(Self { renewed, count: 0 })
+        let read = |file: Arc<dyn File>| {
+            let mut bytes = vec![0; in_memory(file.length()?.min(FILE_BYTES_MAX))];
+            file.read_at(&mut bytes, 0)?;
+            let ids = bytes.as_chunks().0.iter();
+            io::Result::Ok(Vec::from_iter(
+                ids.map(|it| SnapshotId(u64::from_le_bytes(*it))),
+            ))
+        };
+        // Ids are random, so a damaged file only leaves more snapshots in doubt.
+        let renewed =
+            (directory.open(Path::new(DOUBT_FILE))?).map(|it| read(it).unwrap_or_default());
+        Ok(Self {
+            renewed: renewed.into(),
+            count: 0.into(),
+        })
     }
 }
 
@@ -44,34 +65,52 @@ impl History {
         if !may_have_any && !self.has_snapshots() {
             return Ok(());
         }
-        let mut doubt = self.doubt.lock();
-        (doubt.renewed, doubt.count) = (Some(Vec::new()), doubt.count + 1);
-        reuse_or_create(&*self.directory, Path::new(DOUBT_FILE))?;
+        let mut count = self.doubt.count.lock();
+        *count += 1;
+        *self.doubt.renewed.lock() = Some(Vec::new());
+        let file = reuse_or_create(&*self.directory, Path::new(DOUBT_FILE))?;
+        if file.length()? > 0 {
+            file.set_length(0)?;
+            file.sync()?;
+        }
         self.directory.sync()
     }
 
-    /// Whether the snapshot `id` is in doubt, if this copy holds it. It blocks.
+    /// Whether the snapshot `id` is in doubt, if this copy holds it. This never waits for I/O.
     pub(crate) fn doubts(&self, id: SnapshotId) -> bool {
-        (self.doubt.lock().renewed.as_ref()).is_some_and(|it| !it.contains(&id))
+        (self.doubt.renewed.lock().as_ref()).is_some_and(|it| !it.contains(&id))
     }
 
     /// Returns a number that rises with each new reason for doubt. It blocks.
     pub(crate) fn doubt_count(&self) -> u64 {
-        self.doubt.lock().count
+        *self.doubt.count.lock()
     }
 
-    /// Notes that the snapshot `id` has been received, in a transfer that began at this `count`. It blocks.
+    /// Notes that the snapshot `id` is as sound as the image was at this `count`. It blocks.
     pub(crate) fn note_renewed(&self, id: SnapshotId, count: u64) {
-        let doubt = &mut *self.doubt.lock();
-        (doubt.renewed.iter_mut().filter(|_| doubt.count == count)).for_each(|it| it.push(id));
+        let (present, holders) = (self.doubt.count.lock(), self.holders());
+        let bytes = match &mut *self.doubt.renewed.lock() {
+            Some(renewed) if *present == count => {
+                renewed.retain(|it| holders.contains(&Holder::Snapshot(*it)));
+                renewed.push(id);
+                Vec::from_iter(renewed.iter().flat_map(|it| it.0.to_le_bytes()))
+            }
+            _ => return,
+        };
+        let stored = reuse_or_create(&*self.directory, Path::new(DOUBT_FILE))
+            .and_then(|file| file.write_at(&[&bytes], 0).and_then(|()| file.sync()));
+        if let Err(error) = stored {
+            tracing::warn!(%error, "a sound snapshot will be in doubt after a restart");
+        }
     }
 
-    /// Ends the doubt if all the `replaceable` snapshots have been renewed. It blocks.
-    pub(crate) fn end_doubt(&self, replaceable: &[SnapshotId]) -> io::Result<()> {
-        let renewed = &mut self.doubt.lock().renewed;
-        if (renewed.as_ref()).is_some_and(|it| replaceable.iter().all(|id| it.contains(id))) {
+    /// Ends the doubt if all of `snapshots` have been renewed. It blocks.
+    pub(crate) fn end_doubt(&self, snapshots: &[SnapshotId]) -> io::Result<()> {
+        let _count = self.doubt.count.lock();
+        let is_over = |renewed: &Vec<_>| snapshots.iter().all(|id| renewed.contains(id));
+        if self.doubt.renewed.lock().as_ref().is_some_and(is_over) {
             remove_files(&*self.directory, &[DOUBT_FILE])?;
-            *renewed = None;
+            *self.doubt.renewed.lock() = None;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use super::appender::{Appender, OldBlocks};
+use super::appender::{Appender, BATCH_ENTRIES_MAX, OldBlocks};
 use super::differences::{OldRun, claim};
 use super::layer::Layer;
 use super::{FrozenView, Holder};
@@ -18,6 +18,9 @@ use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, block_count, within};
 /// The layer before is given this many pieces at a time, each with at most this many blocks.
 const STEP_PIECES: usize = 64;
 const STEP_BLOCKS: u64 = 16;
+/// The new layer is synced after this many entries. No recovery reads it, so this only bounds the last sync, to about 128 MiB.
+/// With a guest's far smaller batches a transfer took an eighth longer (`journal/snapshot-times.md`).
+const SYNC_ENTRIES: usize = 1 << 15;
 
 /// A layer that is being received. It counts for nothing before [`Insertion::finish`]. Every method blocks.
 #[derive(Debug)]
@@ -53,7 +56,7 @@ impl Insertion {
                 }
             }
         }
-        append(&self.anchor, &mut self.appender, old)
+        append(&self.anchor, &mut self.appender, old, SYNC_ENTRIES)
     }
 
     /// Durably has `holder` keep the instant.
@@ -92,7 +95,13 @@ impl Insertion {
     }
 }
 
-fn append(anchor: &FrozenView, appender: &mut Appender, old: OldBlocks) -> io::Result<()> {
+/// Adds `old`, and ends the batch if that then has `entries_max`.
+fn append(
+    anchor: &FrozenView,
+    appender: &mut Appender,
+    old: OldBlocks,
+    entries_max: usize,
+) -> io::Result<()> {
     let history = anchor.image().history();
     expect_room(&*history.directory, old.data_bytes())?;
     // The files of a closed copy may belong to its next opening, and those of a full one may have been emptied.
@@ -103,7 +112,7 @@ fn append(anchor: &FrozenView, appender: &mut Appender, old: OldBlocks) -> io::R
     anchor.check().map_err(io::Error::other)?;
     appender.append(old)?;
     drop(chain);
-    if appender.has_full_batch() {
+    if appender.batch_entries() >= entries_max {
         appender.sync()?;
         appender.end_batch();
     }
@@ -127,7 +136,7 @@ fn shield(anchor: &FrozenView, layer: Arc<Layer>, blocks: &BlockBitmap) -> io::R
         for (piece, data) in pieces.iter().zip(found.map_err(io::Error::other)?) {
             old.add(piece.start / BLOCK_BYTES, &data.into());
         }
-        append(anchor, &mut appender, old)?;
+        append(anchor, &mut appender, old, BATCH_ENTRIES_MAX)?;
     }
     appender.sync()?;
     appender.end_batch();

@@ -92,8 +92,8 @@ pub(crate) struct History {
     shown: Mutex<Shown>,
     /// False only if no write needs anything, so that a copy with nothing to preserve takes no lock.
     is_active: AtomicBool,
-    /// This lock is taken last.
-    doubt: Mutex<doubt::Doubt>,
+    /// Its locks are taken after `chain`.
+    doubt: doubt::Doubt,
     /// Says that [`History::keep_up`] may have work.
     upkeep_due: Notify,
 }
@@ -136,7 +136,7 @@ impl History {
         let chain = Chain::open(&patience.directory, patience.state.witness())?;
         let history = Self {
             directory: Arc::clone(&patience.directory),
-            doubt: doubt::Doubt::load(&*patience.directory)?.into(),
+            doubt: doubt::Doubt::load(&*patience.directory)?,
             patience,
             merging: Mutex::default(),
             chain: chain.into(),
@@ -404,6 +404,17 @@ impl History {
         })?;
         self.merge_unwanted(image);
         Ok(())
+    }
+
+    /// Merges at once if so many layers wait for that, that no snapshot could be opened. It blocks.
+    pub(crate) fn merge_if_crowded(&self, image: &Image) {
+        let is_unheld = |it: &&Link| it.holders.is_empty();
+        let count = self.shown.lock().links.iter().filter(is_unheld).count();
+        if count >= view::READ_LAYERS_MAX
+            && let Err(error) = self.keep_up(image)
+        {
+            tracing::debug!(%error, "cannot free the layers that nobody wants");
+        }
     }
 
     /// Disconnects the views of `opener`, for this reason. It blocks.

@@ -28,7 +28,7 @@ use crate::write_op::WriteOp;
 /// How long a request for a view's space waits for a save, whose image may be on a volume that hangs.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reader of a pin keeps its layer in the chain. This many may do so at different layers, which leaves room for the rest.
-const READ_LAYERS_MAX: usize = 24;
+pub(super) const READ_LAYERS_MAX: usize = 24;
 /// Why a view is disconnected by a large trim.
 pub(super) const TRIMMED: &str = "the guest has trimmed much of it";
 

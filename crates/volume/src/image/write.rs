@@ -264,7 +264,7 @@ impl Image {
                     let parts = run.iter().filter_map(WriteOp::data).cloned().collect();
                     let hashes = KnownSums::for_table(known);
                     let written = self.queue_hashed(run[0].bytes().start, parts, hashes).await;
-                    depth.note_written(queued, began.elapsed());
+                    depth.note_written(queued, began.elapsed(), self.is_drive_slow());
                     (run, bytes, written)
                 });
                 bytes_in_flight += bytes;

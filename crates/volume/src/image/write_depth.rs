@@ -14,6 +14,8 @@ const DEPTH_MIN: usize = 1;
 const DEPTH_AT_FIRST: usize = 16;
 /// A sound drive needs far less for the greatest depth, even while its host is overloaded.
 const QUEUE_TIME: Duration = Duration::from_millis(40);
+/// On a drive that is known to be slow, each step of a guest's flush waits behind that queue, and a flush has several.
+const SLOW_QUEUE_TIME: Duration = Duration::from_millis(20);
 
 /// The default is always the greatest depth, which keeps a simulation independent of the clock.
 #[derive(Debug, Default)]
@@ -40,8 +42,12 @@ impl WriteDepth {
     }
 
     /// Records that a write which was the last of `queued` has taken `time`.
-    pub(super) fn note_written(&self, queued: usize, time: Duration) {
-        let depth = (queued as u128 * QUEUE_TIME.as_micros()).div_ceil(time.as_micros().max(1));
+    pub(super) fn note_written(&self, queued: usize, time: Duration, is_drive_slow: bool) {
+        let queue_time = match is_drive_slow {
+            true => SLOW_QUEUE_TIME,
+            false => QUEUE_TIME,
+        };
+        let depth = (queued as u128 * queue_time.as_micros()).div_ceil(time.as_micros().max(1));
         if self.adapts() {
             let depth = usize::try_from(depth).unwrap_or(DEPTH_MAX);
             self.adapted
@@ -56,17 +62,18 @@ mod tests {
 
     #[test]
     fn only_a_drive_that_does_few_writes_a_second_gets_a_short_queue() {
-        let settled = |millis_for: fn(usize) -> usize| {
+        let settled = |millis_for: fn(usize) -> usize, is_slow| {
             let depth = WriteDepth::default();
             depth.adapt();
-            depth.note_written(1, Duration::from_secs(5));
+            depth.note_written(1, Duration::from_secs(5), is_slow);
             for _ in 0..20 {
                 let time = Duration::from_millis(millis_for(depth.get()) as u64);
-                depth.note_written(depth.get(), time);
+                depth.note_written(depth.get(), time, is_slow);
             }
             depth.get()
         };
-        assert_eq!(settled(|queued| 10 * queued), 4);
-        assert_eq!(settled(|_| 30), DEPTH_MAX);
+        assert_eq!(settled(|queued| 10 * queued, false), 4);
+        assert_eq!(settled(|queued| 10 * queued, true), 2);
+        assert_eq!(settled(|_| 30, false), DEPTH_MAX);
     }
 }

@@ -5,7 +5,7 @@ use tidewater_ownership::{Epoch, Position, Sequence, Validity};
 use super::closed::{Closing, Edit};
 use super::fingerprint::{FileHistory, FingerprintFinding};
 use super::seal::Seal;
-use super::stamp::StampFinding;
+use crate::state::StampFinding;
 use crate::state::{Cache, State};
 
 /// All that a copy's files say about what has happened to them while the copy was closed.

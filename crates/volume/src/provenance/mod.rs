@@ -6,7 +6,7 @@
 //! | trace | what it shows |
 //! | --- | --- |
 //! | [`fingerprint`], stored in [`doubt`] | other files, a rewritten identity file, or a new mount |
-//! | [`stamp`] | an image that is older than the state file |
+//! | [the stamp](crate::state::ImageStamp) | an image that is older than the state file |
 //! | [`closed`] | a write to the image after an orderly close |
 //! | [`seal`] | a program that has truncated the image or the checksums' log, in order to overwrite it |
 //! | the witness, in shared memory | that the image and the log are the latest, although their attributes have changed |
@@ -22,9 +22,7 @@ mod doubt;
 mod fingerprint;
 mod judge;
 pub(crate) mod seal;
-mod stamp;
 
 pub(crate) use self::doubt::DoubtFile;
-pub(crate) use self::fingerprint::{Caches, FileHistory, has_latest_writes};
+pub(crate) use self::fingerprint::{FileHistory, has_latest_writes};
 pub(crate) use self::judge::{Counter, Evidence, Fit, Samples, Verdict, judge};
-pub(crate) use self::stamp::ImageStamp;

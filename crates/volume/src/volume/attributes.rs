@@ -6,7 +6,8 @@ use std::io;
 use tidewater_ownership::Validity;
 
 use super::Volume;
-use crate::provenance::{Caches, has_latest_writes, seal};
+use crate::provenance::{has_latest_writes, seal};
+use crate::state::Caches;
 
 impl Volume {
     /// Stores that the copy's files are still current, if only their attributes have changed. Call this every few

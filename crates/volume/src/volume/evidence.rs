@@ -3,8 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
+use super::last_run::Crash;
 use super::last_write;
-use crate::checksums::{Checksums, Crash};
+use crate::checksums::Checksums;
 use crate::image::Image;
 use crate::image::sync_counter::SyncCounter;
 use crate::notes::NotesFile;
@@ -12,7 +13,7 @@ use crate::provenance::closed::Closing;
 use crate::provenance::{
     Counter, DoubtFile, Evidence, FileHistory, Samples, has_latest_writes, judge, seal,
 };
-use crate::state::{Identity, StateFile, StoredState};
+use crate::state::{Distrust, Identity, StateFile, StoredState};
 use crate::storage::{Directory, File, Word};
 use crate::tracking::lacking_durable_writes;
 use crate::units::ByteRange;
@@ -42,7 +43,10 @@ pub(super) fn open_files(
                 stored.witness.set(word, 0);
             }
         }
-        Ok(verdict)
+        Ok(verdict.trusted_up_to.map(|after| Distrust {
+            after,
+            has_unknown_image: verdict.has_unknown_image,
+        }))
     })?;
     Ok((Arc::new(state), doubt, evidence))
 }

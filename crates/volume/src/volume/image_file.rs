@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use tidewater_ownership::{Epoch, Validity};
 
+use super::last_run::Crash;
 use super::{last_write, stored_backups};
-use crate::checksums::{Checksums, Crash, remove_files};
+use crate::checksums::{Checksums, remove_files};
 use crate::error::VolumeError;
 use crate::history::{History, remove_history};
 use crate::image::Image;

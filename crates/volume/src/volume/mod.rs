@@ -9,6 +9,7 @@ mod guest;
 mod heritage;
 mod image_file;
 mod interrupted;
+mod last_run;
 pub(crate) mod last_write;
 pub(crate) mod migration;
 mod missing_writes;

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use tidewater_ownership::{Position, Sequence};
 
 use super::Volume;
-use crate::provenance::ImageStamp;
+use crate::state::ImageStamp;
 use crate::storage::block_on;
 use crate::tracking::Tracker;
 

@@ -134,7 +134,9 @@ impl Volume {
     /// Returns the snapshots that this replica need not be sent by an owner that holds these. It blocks.
     pub fn trusted_snapshots(&self, owner_holds: &[SnapshotId]) -> io::Result<Vec<SnapshotId>> {
         self.restore_snapshots()?;
-        self.image.history().end_doubt(owner_holds)?;
+        let own = self.snapshots().into_iter().filter(Snapshot::is_standbys);
+        let awaited = Vec::from_iter(own.map(|it| it.id).chain(owner_holds.iter().copied()));
+        self.image.history().end_doubt(&awaited)?;
         let held = self.snapshots().into_iter().map(|it| it.id);
         Ok(held
             .filter(|id| !self.image.history().doubts(*id))
@@ -269,6 +271,7 @@ impl SnapshotReceiver {
             offer.bytes.saturating_mul(1 + u64::from(has_lost)),
         )?;
         volume.restore_snapshots()?;
+        volume.image.history().merge_if_crowded(&volume.image);
         volume.state.raise_format(tidewater_version::FILE_FORMAT)?;
         let (mut state, doubt_count) =
             (AnchorState::default(), volume.image.history().doubt_count());

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
-use tidewater_ownership::{Snapshot, SnapshotId};
+use tidewater_ownership::{DiskId, Position, Snapshot, SnapshotId};
 use tidewater_version::FILE_FORMAT;
 
 use super::Volume;
 use crate::error::VolumeError;
 use crate::history::{FrozenView, Holder, SNAPSHOT_FILES, Terms};
+use crate::replica::StandbyGroup;
 use crate::state::RecoveryPoint;
 use crate::storage::{Directory, Reader, Writer};
 use crate::tracking::Tracker;
@@ -72,11 +73,58 @@ impl Volume {
         // A handoff's drain waits for this, and then finds that its destination lacks the snapshot.
         let inside: Option<Vec<_>> = volumes.iter().map(|it| it.gate().try_enter()).collect();
         let _inside = inside.ok_or(VolumeError::TrackingStopped)?;
+        Self::note_sound(parts);
         let views = with_trackers(&volumes, Vec::new(), &|trackers| match trackers {
             [tracker] => Ok(vec![tracker.open_frozen_view(TERMS)?]),
             _ => Tracker::open_frozen_views(trackers, TERMS),
         })?;
-        let mut parts = parts.iter().zip(&views);
+        Self::keep_snapshots(parts, &views)
+    }
+
+    /// Like [`Volume::take_snapshots`], for one standby at its newest recovery point, or for standbys of `group` at their common
+    /// point. It fails unless each disk `is_whole` at that position. The owners have no part in it.
+    pub fn take_standby_snapshots(
+        parts: &[(Arc<Self>, Snapshot)],
+        group: Option<&StandbyGroup>,
+        is_whole: impl Fn(DiskId, Position) -> bool,
+    ) -> io::Result<()> {
+        let disks = Vec::from_iter(parts.iter().map(|(volume, _)| volume.identity().disk));
+        Self::note_sound(parts);
+        let mut views = match (group, parts) {
+            (Some(group), _) => {
+                (group.open(|disk| disks.contains(&disk), TERMS)?).map_or(Vec::new(), |point| {
+                    Vec::from_iter(disks.iter().filter_map(|it| point.readers.get(it).cloned()))
+                })
+            }
+            (None, [(volume, _)]) => Vec::from_iter(volume.replica.open_frozen_view(TERMS)?),
+            (None, _) => Vec::new(),
+        };
+        let is_sound = |((volume, _), view): (&(Arc<Self>, _), &Arc<FrozenView>)| {
+            !volume.replica.has_unproven_point()
+                && is_whole(volume.identity().disk, view.point().position)
+        };
+        if views.len() < parts.len() || !parts.iter().zip(&views).all(is_sound) {
+            (views.drain(..)).for_each(|it| it.disconnect("the snapshot could not be taken"));
+            return Err(VolumeError::NoWholePoint.into());
+        }
+        Self::keep_snapshots(parts, &views)
+    }
+
+    /// Keeps the doubt about earlier snapshots from falling on those that are about to be taken.
+    fn note_sound(parts: &[(Arc<Self>, Snapshot)]) {
+        for (volume, Snapshot { id, .. }) in parts {
+            let history = volume.image.history();
+            if !volume.has_snapshot(|it| it.id == *id) {
+                history.note_renewed(*id, history.doubt_count());
+            }
+        }
+    }
+
+    fn keep_snapshots(
+        parts: &[(Arc<Self>, Snapshot)],
+        views: &[Arc<FrozenView>],
+    ) -> io::Result<()> {
+        let mut parts = parts.iter().zip(views);
         let kept =
             parts.try_for_each(|((volume, snapshot), view)| volume.keep_snapshot(snapshot, view));
         for view in views.iter().filter(|_| kept.is_err()) {
@@ -189,6 +237,13 @@ impl Volume {
         )
     }
 
+    /// Returns those that it holds, and that may have wrong or missing blocks. This never waits for I/O.
+    pub fn doubted_snapshots(&self) -> Vec<Snapshot> {
+        let mut held = self.snapshots();
+        held.retain(|it| self.image.history().doubts(it.id));
+        held
+    }
+
     /// Returns how much old data is kept for the snapshots. This never waits for I/O.
     pub fn snapshot_bytes(&self) -> u64 {
         self.bytes_of_snapshots(|_| true)
@@ -207,6 +262,7 @@ impl Volume {
     /// Opens a reader of the snapshot `id`, if this copy holds that. It blocks.
     pub fn open_snapshot(&self, id: SnapshotId) -> io::Result<Option<Arc<FrozenView>>> {
         self.restore_snapshots()?;
+        self.image.history().merge_if_crowded(&self.image);
         let _changing = self.snapshot_notes.changing.lock();
         let (holder, point) = (Holder::Snapshot(id), RecoveryPoint::default());
         let view = FrozenView::open_held(&self.image, holder, point, u64::MAX.into())?;

@@ -28,6 +28,32 @@ fn the_installed_package_moves_a_disk_and_comes_back_from_ten_kills_in_a_row() -
         .explain(install_move_and_kill(&containers))
 }
 
+#[test]
+fn the_installed_package_runs_the_demo_for_a_plain_user_without_the_checkout() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let containers = Containers::new()?;
+    containers.sandbox().explain(install_and_demo(&containers))
+}
+
+fn install_and_demo(containers: &Containers) -> Result<()> {
+    let package = build_package(containers)?;
+    let report = containers.boot_with_data_drive("ash")?.shell(&format!(
+        "test ! -e {}/Cargo.toml
+         dpkg --install {} >&2
+         cd /tmp
+         setpriv --reuid nobody --regid nogroup --clear-groups tidewater demo --json",
+        env!("CARGO_MANIFEST_DIR"),
+        package.display()
+    ))?;
+    let report: serde_json::Value = serde_json::from_str(&report)?;
+    let disks = report["disks"].as_array().context("it lists no disks")?;
+    let has_left = |disk: &serde_json::Value| disk["owner"] != "ash" && disk["writes"] != 0;
+    ensure!(disks.len() == 3 && disks.iter().all(has_left), "{report}");
+    Ok(())
+}
+
 fn install_move_and_kill(containers: &Containers) -> Result<()> {
     let shared = containers.shared_directory();
     let package = build_package(containers)?;

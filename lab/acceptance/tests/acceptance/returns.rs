@@ -433,6 +433,57 @@ fn a_host_that_loses_power_before_its_image_is_final_is_compared_by_hash() -> Re
     })
 }
 
+/// Returns a disk of `size_bytes` that has `pieces` MiB of data, of which one block in 64 has changed. Returns what
+/// its owner and ash have read for that from their drives, and what was sent.
+fn count_return(cluster: &Cluster, size_bytes: u64, pieces: u64) -> Result<[u64; 3]> {
+    cluster.operate(&format!("disk create db --size {size_bytes} --host ash"))?;
+    let mut data = vec![vec![0; 1 << 20]; usize::try_from(pieces)?];
+    let offsets = (0..pieces).map(|piece| piece * (size_bytes / pieces));
+    let mut write = |host: &str, length: usize, step: usize| {
+        let uri = cluster.node(host).copy_uri("db");
+        let guest = wait_for("the owner", TIMEOUT, || Connection::open(&uri))?;
+        for (offset, piece) in offsets.clone().zip(&mut data) {
+            for at in (0..piece.len()).step_by(step) {
+                fastrand::fill(&mut piece[at..at + length]);
+                guest.write(offset + at as u64, &piece[at..at + length])?;
+            }
+        }
+        guest.execute(Request::Flush).map(drop)
+    };
+    write("ash", 1 << 20, 1 << 20)?;
+    let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
+    let hosts = [&owner(cluster)?, "ash"].map(|host| cluster.node(host));
+    write(hosts[0].name(), 4096, 64 * 4096)?;
+    let read = |host: usize| anyhow::Ok(hosts[host].usage()?.storage_read_bytes);
+    let before = [read(0)?, read(1)?];
+    let job = return_and_wait(cluster, &id)?.moves.pop();
+    let sent = job.context("the return has no move")?.bytes_sent;
+    let counts = [read(0)? - before[0], read(1)? - before[1], sent];
+
+    let (image, mut found) = (File::open(cluster.image("db", "ash")?)?, vec![0; 1 << 20]);
+    for (offset, piece) in offsets.zip(&data) {
+        image.read_exact_at(&mut found, offset)?;
+        ensure!(found == *piece, "the image differs after {offset}");
+    }
+    cluster.operate("disk delete db --force")?;
+    Ok(counts)
+}
+
+#[test]
+fn what_a_return_reads_and_sends_follows_its_data_and_its_changes_even_at_2_tib() -> Result<()> {
+    with_devices(|cluster| {
+        for (size_bytes, pieces) in [(32 * MIB, 32), (2 << 40, 32), (2 << 40, 64)] {
+            let counts @ [owner_read, ash_read, sent] = count_return(cluster, size_bytes, pieces)?;
+            println!("{pieces} MiB in {size_bytes} bytes: {counts:?}");
+            let (data, changes) = (pieces * MIB, pieces * MIB / 64);
+            ensure!(owner_read < data / 8, "the owner has read too much");
+            ensure!((data - changes..data + data / 8).contains(&ash_read));
+            ensure!(sent <= changes + changes / 16 + FRAMING_BYTES);
+        }
+        Ok(())
+    })
+}
+
 #[test]
 fn a_host_that_is_reverted_to_before_the_handoff_or_emptied_gets_every_byte() -> Result<()> {
     with_devices(|cluster| {
@@ -477,30 +528,64 @@ fn a_new_owner_whose_directory_was_copied_while_in_use_forgets_its_record() -> R
         let guest = cluster.disk_with("db", "ash", layout())?;
         let id = evacuate(cluster, &guest)?;
         change(cluster, &guest)?;
-        let away = cluster.node(&owner(cluster)?);
-        let epoch = cluster.cli().disk("db")?.epoch;
-        away.pause()?;
-        let copied = away.save_state()?;
-        away.roll_back(&copied)?;
-        away.start()?;
-        // The disk waits if the controller had heard of any write in its epoch.
-        let was_forced = std::cell::Cell::new(false);
-        wait_for("the disk to be started", TIMEOUT, || {
-            let forced = cluster.operate("disk force-start db");
-            was_forced.set(was_forced.get() || forced.is_ok());
-            ensure!(cluster.cli().disk("db")?.epoch > epoch, "{forced:?}");
-            Ok(())
-        })?;
-        if was_forced.get() {
+        if copy_the_owners_directory(cluster)? {
             // The old image may have more than an owner that was forced to start, so it is kept and not reused.
             cluster.wait_until_up()?;
+            let old = File::open(cluster.image("db", "ash")?)?;
             return_and_wait(cluster, &id)?;
+            let new = fs::metadata(cluster.image("db", "ash")?)?;
+            ensure!(new.ino() != old.metadata()?.ino(), "the old image is used");
             cluster.operate("disk discard-copy db --host ash --kept")?;
         } else {
-            return_with_only_changes(cluster, &id)?;
+            return_without_a_record(cluster, &id)?;
         }
         ensure_returned(cluster, &guest)
     })
+}
+
+/// A forced start keeps only the last owner's image, so the one on ash is reused either way.
+#[test]
+fn a_later_owner_whose_directory_was_copied_while_in_use_forgets_its_record() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let id = evacuate(cluster, &guest)?;
+        change(cluster, &guest)?;
+        let second = owner(cluster)?;
+        cluster.move_to("db", if second == "birch" { "cedar" } else { "birch" })?;
+        change(cluster, &guest)?;
+        if copy_the_owners_directory(cluster)? {
+            cluster.operate(&format!("disk discard-copy db --host {second} --kept"))?;
+        }
+        return_without_a_record(cluster, &id)?;
+        ensure_returned(cluster, &guest)
+    })
+}
+
+/// Restarts the owner from a copy of its files in use, and returns whether the disk had to be forced to start.
+fn copy_the_owners_directory(cluster: &Cluster) -> Result<bool> {
+    let away = cluster.node(&owner(cluster)?);
+    let epoch = cluster.cli().disk("db")?.epoch;
+    away.pause()?;
+    let copied = away.save_state()?;
+    away.roll_back(&copied)?;
+    away.start()?;
+    // The disk waits if the controller had heard of any write in its epoch.
+    let was_forced = std::cell::Cell::new(false);
+    wait_for("the disk to be started", TIMEOUT, || {
+        let forced = cluster.operate("disk force-start db");
+        was_forced.set(was_forced.get() || forced.is_ok());
+        ensure!(cluster.cli().disk("db")?.epoch > epoch, "{forced:?}");
+        Ok(was_forced.get())
+    })
+}
+
+/// Like [`return_with_only_changes`], but by a comparison. Only a return by a record has its old image audited.
+fn return_without_a_record(cluster: &Cluster, id: &str) -> Result<()> {
+    let source = cluster.node(&owner(cluster)?);
+    return_with_only_changes(cluster, id)?;
+    let was_audited = source.log()?.contains("has passed its audit");
+    ensure!(!was_audited, "the record of a copied owner was trusted");
+    Ok(())
 }
 
 #[test]

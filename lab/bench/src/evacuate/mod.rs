@@ -203,9 +203,7 @@ fn measure_limits<'a>(
 ) -> Result<Trial<'a>> {
     let bytes_on = |source| {
         let disks = plan.iter().filter(|disk| disk.host == source);
-        disks
-            .map(|disk| disk.content.allocated_bytes() as f64)
-            .sum()
+        disks.map(|disk| disk.bytes_to_send() as f64).sum()
     };
     let fullest_bytes = highest((0..workload.sources).map(bytes_on));
     let wire_limit_seconds = fullest_bytes / limits::goodput(&setup.dir, workload.link_mbit)?;

@@ -126,6 +126,9 @@ impl<'a> Evacuation<'a> {
         };
         let disks = plan.iter().map(import).collect::<Result<Vec<_>>>()?;
         disks.iter().try_for_each(Imported::await_checksums)?;
+        for (planned, disk) in plan.iter().zip(&disks) {
+            (0..planned.snapshots).try_for_each(|it| disk.fill_snapshot(&format!("old-{it}")))?;
+        }
         let protected = || {
             plan.iter()
                 .zip(&disks)
@@ -343,6 +346,14 @@ impl Mover for Evacuation<'_> {
                 "{} is still on {owner}",
                 job.disk
             );
+        }
+        let has_moved = |disk: &&DiskPlan| moves.iter().any(|it| it.disk == disk.name);
+        for disk in (self.plan.iter().filter(has_moved)).filter(|it| it.snapshots > 0) {
+            let cli = self.cluster.cli();
+            let listed: Vec<serde_json::Value> = cli.json(&["snapshot", "list", &disk.name])?;
+            let owner = cli.disk(&disk.name)?.owner;
+            let held = (listed.iter()).filter(|it| it["disks"][0]["hosts"][0] == owner);
+            ensure!(held.count() as u64 == disk.snapshots, "{listed:?}");
         }
         let pauses = || moves.iter().filter_map(|job| job.pause_ms);
         figures.cost(

@@ -121,7 +121,7 @@ impl Trial<'_> {
     /// The data of the disks that move.
     fn data_bytes(&self) -> u64 {
         let moving = self.plan.iter().filter(|disk| !disk.stays);
-        moving.map(|disk| disk.content.allocated_bytes()).sum()
+        moving.map(DiskPlan::bytes_to_send).sum()
     }
 
     fn disks_left(&self, handed_over: &[Option<f64>]) -> usize {

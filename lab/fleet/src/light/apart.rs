@@ -1,17 +1,18 @@
-//! One evacuation among light hosts that run on other machines, in a cluster that has no disks yet.
+//! One evacuation or one rollout among light hosts that run on other machines.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidewater_api::Client;
+use tidewater_api::{Client, DiskFilter};
 use tidewater_transport::Security;
 use tokio::time::{Instant, sleep};
 
 use super::{host_name, stock};
 use crate::evacuation::{Faults, Trial};
 use crate::figures::Figures;
-use crate::population::{Load, Population, until};
+use crate::patching;
+use crate::population::{Load, Population, for_each, until};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
@@ -31,8 +32,15 @@ pub(crate) struct Options {
     /// How many light hosts there are, numbered from zero.
     #[arg(long)]
     hosts: usize,
+    /// How many of them are emptied, or are out at once. With none, the hosts only get their disks.
     #[arg(long, default_value_t = 300)]
     evacuate: usize,
+    /// How many runs this cluster has had. The first makes the disks, and each empties other hosts.
+    #[arg(long, default_value_t = 0)]
+    earlier_runs: usize,
+    /// Patch this many hosts instead.
+    #[arg(long)]
+    patch: Option<usize>,
     /// How long the fleet is left alone before the order.
     #[arg(long, default_value_t = 60)]
     idle_seconds: u64,
@@ -59,16 +67,38 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
         Population::new(client, security.clone(), load),
         Instant::now(),
     );
-    stock(&mut population, &options.store, &security, &hosts).await?;
-    figures.note(
-        "disks and standbys stocked, s",
-        began.elapsed().as_secs_f64(),
-    );
+    if options.earlier_runs == 0 {
+        stock(&mut population, &options.store, &security, &hosts).await?;
+        let seconds = began.elapsed().as_secs_f64();
+        figures.note("disks and standbys stocked, s", seconds);
+    } else {
+        let disks = population.disks_for(&hosts)?.into_iter();
+        population.untouched.extend(disks.map(|it| it.name));
+    }
     sleep(Duration::from_secs(options.idle_seconds)).await;
+    if let Some(count) = options.patch {
+        let hosts = &hosts[hosts.len().saturating_sub(count + 1)..];
+        return patching::run(None, hosts, options.evacuate, &mut population, figures).await;
+    } else if options.evacuate == 0 {
+        return Ok(());
+    }
     figures.begin("The evacuation");
     let stride = (hosts.len() / 2 / options.evacuate.max(1)).max(1);
-    let sources = Vec::from_iter(hosts.into_iter().step_by(stride).take(options.evacuate));
+    let sources = hosts.into_iter().skip(options.earlier_runs).step_by(stride);
+    let sources = Vec::from_iter(sources.take(options.evacuate));
+    let owned = for_each(&sources, async |host| {
+        let here = DiskFilter {
+            host: Some(host.clone()),
+            ..DiskFilter::default()
+        };
+        let disks = population.client.disks(&here).await?;
+        Ok(disks.iter().filter(|it| it.owner == *host).count())
+    });
+    let owned = owned.await?;
+    let most = owned.iter().max().copied().unwrap_or(0);
+    figures.note("the most disks on one source", most as f64);
     let trial = Trial {
+        disks: Some(owned.iter().sum()),
         faults: options.faults,
         ..Trial::of_hosts(&sources, load.link)
     };

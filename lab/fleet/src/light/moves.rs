@@ -1,6 +1,7 @@
 //! A light agent's moves. They send nothing, and take as long as their data would need on the host's link.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidewater_api::agent::{MoveReport, Phase};
 use tidewater_ownership::{Change, DiskId, DiskRecord, HostName, MoveId, MoveStats};
@@ -35,7 +36,9 @@ impl Moves {
                 continue;
             };
             let bytes_remaining = data_bytes * u64::from(!record.is_promotion(job));
-            let mut running = former.remove(&(job.rank, job.id)).unwrap_or_else(|| Move {
+            let known = former.remove(&(job.rank, job.id));
+            let known = known.filter(|it| it.report.to == job.to.copy);
+            let mut running = known.unwrap_or_else(|| Move {
                 record: record.clone(),
                 bytes_remaining: bytes_remaining as f64,
                 asked_at: None,
@@ -61,7 +64,7 @@ impl Moves {
                     unreached_by: None,
                 },
             });
-            (running.record, running.report.to) = (record.clone(), job.to.copy);
+            running.record.clone_from(record);
             self.all.insert((job.rank, job.id), running);
         }
         former.retain(|_, it| it.report.is_copied);
@@ -122,9 +125,24 @@ impl Moves {
         ready.filter_map(commit).collect()
     }
 
-    /// The moves' part of a report. One that has been handed over is reported once.
-    pub(super) fn report(&mut self) -> Vec<MoveReport> {
-        let reports = self.all.values().map(|it| it.report.clone()).collect();
+    /// The moves' part of a report. One that has been handed over is reported once. One whose destination has been
+    /// `silent` for a second is copying again, as a real one would be.
+    pub(super) fn report(
+        &mut self,
+        silent: impl Fn(&HostName) -> Option<Duration>,
+    ) -> Vec<MoveReport> {
+        let report = |it: &Move| {
+            let job = (it.record.moving.as_ref()).filter(|_| it.report.phase == Phase::Switching);
+            match job.and_then(|job| silent(&job.to.host)) {
+                Some(time) if time.as_secs() > 0 => MoveReport {
+                    phase: Phase::Copying,
+                    peer_silent_seconds: time.as_secs_f64(),
+                    ..it.report.clone()
+                },
+                _ => it.report.clone(),
+            }
+        };
+        let reports = self.all.values().map(report).collect();
         (self.all).retain(|_, it| it.report.phase != Phase::HandedOver);
         reports
     }

@@ -8,7 +8,7 @@ use tidewater_ownership::{BackupChange, BackupId, Change, Event, Position};
 use tidewater_volume::{BLOCK_BYTES, BlockRange, StandbyChanges, Volume};
 
 use super::{Peer, SavedState, World};
-use crate::disk::{Fault, index};
+use crate::disk::index;
 use crate::guest::{Stamps, expect_equal};
 use crate::kept_backups::any_terms;
 use crate::random::any;
@@ -269,17 +269,8 @@ impl World {
     /// Has the standby take the disk alone, from whichever point it has, and checks its change records.
     /// Returns the blocks that it would mark since the latest backup. This ends the history.
     pub fn changes_after_failover(&mut self) -> Option<Vec<u64>> {
-        self.streams = [None, None];
-        let standby = &mut self.peers[Peer::Standby as usize];
-        standby.disk.crash(any(&[Fault::Kill, Fault::PowerCut]));
-        let mut is_first = true;
-        standby.restart(self.has_faults, |volume| {
-            if is_first {
-                volume.track_only(&[])?;
-                is_first = false;
-            }
-            volume.become_owner()
-        });
+        self.fail_over();
+        let standby = &self.peers[Peer::Standby as usize];
         let content = standby.image();
         let listed = (self.backups.taken.iter())
             .map(|backup| backup.expect_differences_listed(&standby.volume, &content));

@@ -155,6 +155,11 @@ impl World {
         );
     }
 
+    /// Submits any write or trim, which may fail.
+    pub fn write_at_random(&mut self) {
+        self.submit_write(&self.guest.random_write());
+    }
+
     /// Submits a write or a trim, and returns whether it was acknowledged.
     pub fn submit_write(&mut self, write: &WriteOp) -> bool {
         // This is asked first, because part of a write that fails may land and fill a hole.
@@ -605,7 +610,7 @@ impl World {
     }
 
     /// Records the disk's content at the owner's current position, which a standby may later name.
-    fn note_position(&mut self) {
+    pub fn note_position(&mut self) {
         if let Some(position) = self.position() {
             self.guest.reached(position);
         }

@@ -8,8 +8,24 @@ use crate::agent::Agent;
 use crate::disk::Fault;
 use crate::guest::expect_equal;
 use crate::host::Host;
+use crate::random::any;
 
 impl World {
+    /// Has the standby restart and take the disk alone, from whichever point it has. It keeps its part, so the history ends.
+    pub fn fail_over(&mut self) {
+        self.streams = [None, None];
+        let standby = &mut self.peers[Peer::Standby as usize];
+        standby.disk.crash(any(&[Fault::Kill, Fault::PowerCut]));
+        let mut is_first = true;
+        standby.restart(self.has_faults, |volume| {
+            if is_first {
+                volume.track_only(&[])?;
+                is_first = false;
+            }
+            volume.become_owner()
+        });
+    }
+
     /// Returns the peer that has won the disk in the registry, while no host has acted on that.
     pub(super) fn winner(&self) -> Option<Peer> {
         self.peer_with(self.registry.record().owner.copy)

@@ -1,6 +1,7 @@
 //! A connection over which an owner and its standby take turns to send values.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use tidewater_ownership::CopyLocation;
 use tidewater_transport::Connection;
 use tidewater_volume::PackedBlocks;
 use tokio::io::{ReadHalf, WriteHalf};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::BackupError;
@@ -27,13 +29,13 @@ const POINT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often the standby looks at its recovery point meanwhile. It is a judgement.
 const POINT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
-/// One end of the connection. An end that cannot go on closes it.
-#[derive(Debug)]
+/// One end of the connection. An end that cannot go on closes it, by dropping all its clones.
+#[derive(Clone, Debug)]
 pub(super) struct Exchange {
     /// The bytes that a link carries for each byte that is sent.
     pub overhead: f64,
-    reader: FrameReader<ReadHalf<Connection>>,
-    writer: FrameWriter<WriteHalf<Connection>>,
+    reader: Arc<Mutex<FrameReader<ReadHalf<Connection>>>>,
+    writer: Arc<Mutex<FrameWriter<WriteHalf<Connection>>>>,
 }
 
 impl Exchange {
@@ -61,8 +63,8 @@ impl Exchange {
         let (reader, writer) = tokio::io::split(connection);
         Self {
             overhead,
-            reader: FrameReader::new(reader, FRAME_BYTES_MAX),
-            writer: FrameWriter::new(writer),
+            reader: Arc::new(FrameReader::new(reader, FRAME_BYTES_MAX).into()),
+            writer: Arc::new(FrameWriter::new(writer).into()),
         }
     }
 
@@ -75,16 +77,19 @@ impl Exchange {
         value: &impl Serialize,
         payload: &[Bytes],
     ) -> io::Result<()> {
-        let sent = timeout(FRAME_TIMEOUT, self.writer.write(value, payload));
+        let mut writer = self.writer.lock().await;
+        let sent = timeout(FRAME_TIMEOUT, writer.write(value, payload));
         sent.await?.map(drop)
     }
 
     pub(super) async fn receive_with<T: DeserializeOwned>(&mut self) -> io::Result<(T, Bytes)> {
-        timeout(LONG_TIMEOUT, self.reader.read()).await?
+        timeout(LONG_TIMEOUT, self.reader.lock().await.read()).await?
     }
 
     pub(super) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        Ok(timeout(FRAME_TIMEOUT, self.reader.read()).await??.0)
+        Ok(timeout(FRAME_TIMEOUT, self.reader.lock().await.read())
+            .await??
+            .0)
     }
 
     /// Sends a set of blocks, with a frame for each part and one to end it.

@@ -281,7 +281,7 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
     if let Some(probe) = own_probe {
         probe.run(&copy.context).await?;
     }
-    second_writers::hand_over(copy, &to).await;
+    second_writers::hand_over(copy, &to).await?;
     if checked_at.elapsed() >= REGISTRY_CHECK_LIFETIME {
         check_registry(copy).await?;
     }
@@ -338,7 +338,7 @@ async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, Ha
             .map_or(Duration::ZERO, |at| at.elapsed()),
     );
     newcomers::hand_over(copy, attempt.from, outgoing_move.to.clone());
-    second_writers::hand_over_tickets(copy, &outgoing_move.to).await;
+    second_writers::hand_over_tickets(copy, &outgoing_move.to).await?;
     let sent = (outgoing_move.mirror).send_cutover(attempt, move_stats, others);
     let (seed, answer) = sent.map_err(command_failed)?;
     if let Some(seed) = seed {

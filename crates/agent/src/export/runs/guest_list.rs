@@ -1,19 +1,22 @@
 //! Keeps this host's [`Guests`] in a file, so that an agent which restarts still knows whom it has fenced.
 //!
 //! The file is not synced. No local process outlasts a power cut, and a client on TCP that is missing from the file is
-//! taken to be still there.
+//! taken to be still there. A power cut may bring back a stop from which the guest has run on, so after a reboot a stop
+//! counts only if its hypervisor had also hung up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use tidewater_ownership::{DiskId, DiskName, Guest, Guests, LastStop, Process, RunId};
+use parking_lot::Mutex;
+use tidewater_ownership::{DiskId, DiskName, Guest, Guests, Process, RunId};
 use tidewater_volume::unblock;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::processes::has_exited;
+use super::processes::{has_exited, is_of_earlier_boot};
+use super::resumptions::Resumptions;
 use super::{PATIENCE, attached_record};
 use crate::config::Config;
 use crate::context::Backoff;
@@ -25,22 +28,36 @@ pub(crate) struct GuestList {
     path: PathBuf,
     guests: watch::Sender<Guests>,
     stored: watch::Sender<Guests>,
+    /// The version that was last given to the drive, which may yet replace the stored one.
+    storing: Mutex<Guests>,
+    resumptions: Mutex<Resumptions>,
 }
 
 impl GuestList {
     pub(crate) fn load(config: &Config) -> Self {
         let path = config.data.join("runs.json");
         let read = fs::read(&path).and_then(|json| Ok(serde_json::from_slice::<Guests>(&json)?));
-        let guests = read.unwrap_or_else(|error| {
+        let stored = read.unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(path = %path.display(), %error, "cannot read the list of guests");
             }
             Guests::default()
         });
+        let disks = stored.all().iter().map(|it| it.disk);
+        let resumptions = Resumptions::find(config.name.clone(), disks);
+        let mut guests = stored.clone();
+        for guest in guests.all_mut() {
+            let may_be_set_back = is_of_earlier_boot(guest.process) && !guest.has_left();
+            if may_be_set_back || resumptions.has(guest.disk) {
+                guest.doubt_stop();
+            }
+        }
         Self {
             path,
-            stored: watch::Sender::new(guests.clone()),
             guests: watch::Sender::new(guests),
+            storing: stored.clone().into(),
+            stored: watch::Sender::new(stored),
+            resumptions: resumptions.into(),
         }
     }
 
@@ -63,15 +80,40 @@ impl GuestList {
         timeout(PATIENCE, stored.wait_for(is_stored)).await.ok();
     }
 
-    /// Waits, as briefly, until the file shows no guest of `disk` as stopped that has run on.
+    /// Waits until no successor would take a guest of `disk` for stopped that has run on. If the file is not replaced
+    /// as briefly, [`Resumptions`] sees to that.
     pub(in crate::export) async fn await_stops_outdated(&self, disk: DiskId) {
         let stopped = |guests: &Guests| {
-            let of_disk = guests.all().iter().filter(|it| it.disk == disk);
-            (of_disk.filter(|it| matches!(it.last_stop(), Some(LastStop::At(_))))).count()
+            let is_stopped = |it: &&Guest| it.disk == disk && it.is_stopped();
+            guests.all().iter().filter(is_stopped).count()
         };
         let mut stored = self.stored.subscribe();
-        let is_stored = |stored: &Guests| stopped(stored) <= stopped(&self.borrow());
-        timeout(PATIENCE, stored.wait_for(is_stored)).await.ok();
+        let is_stored = |stored: &Guests| {
+            let storing = stopped(&self.storing.lock());
+            storing.max(stopped(stored)) <= stopped(&self.borrow())
+        };
+        while (timeout(PATIENCE, stored.wait_for(is_stored)).await).is_err() {
+            let noted = self.resumptions.lock().note(disk);
+            match noted {
+                // The note is removed once the list is next seen to be current.
+                Ok(()) => return self.change(|_| {}),
+                Err(error) => {
+                    tracing::warn!(%error, "a resumed guest waits, since that cannot be noted")
+                }
+            }
+        }
+    }
+
+    /// Returns the list if the file lacks some of it, and otherwise removes the notes that stood in for the file.
+    fn next_to_store(&self) -> Option<Guests> {
+        let stored = self.stored.borrow().clone();
+        let (mut resumptions, guests) = (self.resumptions.lock(), self.borrow());
+        self.storing.lock().clone_from(&guests);
+        if *guests == stored {
+            resumptions.clear();
+            return None;
+        }
+        Some(guests.clone())
     }
 
     /// The guests whose attachments this host does not have, each with whether it still has the disk's socket.
@@ -144,11 +186,11 @@ pub(crate) async fn keep_guests_stored(host: Arc<Host>) {
     let mut changes = list.guests.subscribe();
     let mut backoff = Backoff::up_to(5 * PATIENCE);
     loop {
-        let guests = changes.borrow_and_update().clone();
-        if guests == *list.stored.borrow() {
+        changes.mark_unchanged();
+        let Some(guests) = list.next_to_store() else {
             changes.changed().await.expect("the host keeps the sender");
             continue;
-        }
+        };
         let (own, json) = (Arc::clone(&host), serde_json::to_vec(&guests));
         let storing = unblock(move || {
             let json = json?;

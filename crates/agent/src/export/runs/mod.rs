@@ -7,6 +7,7 @@
 mod guest_list;
 mod old_list;
 mod processes;
+mod resumptions;
 mod upkeep;
 
 use std::sync::Arc;

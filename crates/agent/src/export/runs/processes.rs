@@ -68,6 +68,11 @@ pub(in crate::export) fn identify(pid: Option<u32>) -> Option<Process> {
     Some(Process::Local { boot, pid, started })
 }
 
+/// Whether `process` ran on this host before its last boot.
+pub(super) fn is_of_earlier_boot(process: Process) -> bool {
+    matches!(process, Process::Local { boot, .. } if boot | SEES_ALL != *BOOT | SEES_ALL)
+}
+
 /// Whether `process` is known to have exited. That is never known of a remote one.
 pub(super) fn has_exited(process: Process) -> bool {
     let Process::Local { boot, pid, started } = process else {
@@ -75,7 +80,7 @@ pub(super) fn has_exited(process: Process) -> bool {
     };
     // An agent that has since been put into a container has only lost sight of the process.
     let is_in_sight = boot & SEES_ALL <= *BOOT & SEES_ALL;
-    boot | SEES_ALL != *BOOT | SEES_ALL
+    is_of_earlier_boot(process)
         || (is_in_sight && ![Sight::Since(started), Sight::Hidden].contains(&look_at(pid)))
 }
 

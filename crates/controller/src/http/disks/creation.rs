@@ -60,7 +60,7 @@ async fn create_disk(
         Ok((update.taking_room_if(needs_turn), id))
     });
     let id = id.await?;
-    await_created(&controller, id, &request.name)
+    await_created(&controller, &caller, id, &request.name)
         .await
         .map(Json)
 }
@@ -97,7 +97,9 @@ async fn import_disk(
         capacity::expect_may_provision(cluster, host, 0)?;
         placed(cluster, &record)
     });
-    await_created(&controller, id.await?, name).await.map(Json)
+    await_created(&controller, &caller, id.await?, name)
+        .await
+        .map(Json)
 }
 
 /// Decides the [`insertion`] of a disk whose host has been chosen for it, and so must suit its VM.
@@ -159,6 +161,7 @@ pub(in crate::http) fn insertion(
 /// creating the disk.
 pub(in crate::http) async fn await_created(
     controller: &Controller,
+    caller: &Caller,
     id: DiskId,
     name: &DiskName,
 ) -> ApiResult<Disk> {
@@ -167,8 +170,18 @@ pub(in crate::http) async fn await_created(
     const OPENING_TIME: Duration = Duration::from_secs(3);
     let began = Instant::now();
     let outcome = controller.until(|cluster| match cluster.catalog.disks.get(&id) {
+        // A roll call gives such a record an epoch, which no copy has won.
+        Some(record) if record.is_written_off() && !record.deleted => {
+            caller.has_failed_for_good.get_or_init(|| ());
+            Some(Err(ApiError::conflict(format!(
+                "cannot make disk {name}: it was given up before {} had confirmed it, and only its name is \
+                 left. Unless that host is down and may have it, run `tidewater disk delete {name}`, and try again",
+                record.owner.host
+            ))))
+        }
         Some(record) if record.epoch > Epoch::UNINITIALIZED => Some(Ok(())),
         Some(record) if !record.deleted => checks::expect_responsive(cluster, &record.owner)
+            .and_then(|()| checks::expect_no_operator_needed(cluster, record))
             .err()
             .or_else(|| hung_drive_of_fill(cluster, record).map(ApiError::unavailable))
             .or_else(|| {

@@ -100,7 +100,7 @@ async fn recover_disk(
         error
     };
     let (id, mut from, (old, source)) = decision.await.map_err(tell_change)?;
-    let created = await_created(&controller, id, &request.new_name).await;
+    let created = await_created(&controller, &caller, id, &request.new_name).await;
     let disk = created.map_err(tell_change)?;
     // The decision may have gone by a report from before the host was restored. This one is from the
     // agent that has made the new disk.

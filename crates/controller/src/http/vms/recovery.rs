@@ -123,7 +123,7 @@ pub(super) async fn recover_vm(
     });
     let (disks, from) = decision.await?;
     for (id, name) in &disks {
-        if let Err(error) = await_created(&controller, *id, name).await {
+        if let Err(error) = await_created(&controller, &caller, *id, name).await {
             // After any other error the recovery goes on, and a retry waits for it again.
             if error.is_refusal() {
                 delete_all(&controller, &caller, &disks).await?;

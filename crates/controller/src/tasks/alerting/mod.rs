@@ -91,4 +91,4 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
 }
 
 #[cfg(test)]
-pub(super) mod tests;
+pub(crate) mod tests;

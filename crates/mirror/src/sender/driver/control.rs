@@ -35,6 +35,13 @@ const SLOW_CLAIM_TIME: Duration = Duration::from_millis(120);
 /// A drive that gives one copy this much is faster than SATA, and works on many requests at once. The lock of that copy's
 /// file then holds it back before the drive does, so it keeps no other copy off (`journal/scattered-disks.md`).
 const PARALLEL_DRIVE_BYTES_PER_SECOND: u64 = 600_000_000;
+/// No file on such a drive is as slow as this, even while it shares the link and its guest fills holes.
+const SERIAL_DRIVE_BYTES_PER_SECOND: u64 = 250_000_000;
+/// A stream that is older than this has a rate by which its drives can be judged.
+const RATE_KNOWN_AFTER: Duration = Duration::from_millis(300);
+/// A lesser drive keeps a copy waiting for up to this long at each sync, and later copies would take that for room
+/// (`journal/crowded-drives.md`).
+const SERIAL_CLAIM_TIME: Duration = Duration::from_millis(85);
 /// While a guest's thread is busy on the line, this loop looks at the stream only this often.
 const ATTENDED_PAUSE: Duration = Duration::from_millis(5);
 /// It takes the line back once a reply is this late, in case that thread is stuck. Both values are judgements.
@@ -263,7 +270,8 @@ impl<'a> ControlLoop<'a> {
         {
             let is_source_slow = self.stream.reads.has_waiting()
                 || 2 * lanes.jobs.reading_count() > lanes.count().into();
-            budget.claim_drive(is_source_slow, progressed_at);
+            let extra = SERIAL_CLAIM_TIME * self.has_serial_drive(outbound, now).into();
+            budget.claim_drive(is_source_slow, progressed_at + extra);
         }
         budget.steer(&outbound.reader().compressor, now);
 
@@ -303,8 +311,15 @@ impl<'a> ControlLoop<'a> {
     /// Returns whether other moves should copy beside this one, even though it waits for a drive.
     fn leaves_room(&self, outbound: &Outbound, now: Instant) -> bool {
         outbound.has_small_pieces()
+            && !self.has_serial_drive(outbound, now)
             && !outbound.is_destination_slow()
             && self.stream.mirror.drive.queue.slow_room(now).is_none()
+    }
+
+    /// Returns whether the stream is slower than its file alone would make it, so that a drive which holds it back has no room.
+    fn has_serial_drive(&self, outbound: &Outbound, now: Instant) -> bool {
+        now >= self.stream.started + RATE_KNOWN_AFTER
+            && outbound.plain_bytes_per_second() < SERIAL_DRIVE_BYTES_PER_SECOND
     }
 
     /// Opens the line to guests' threads for as long as the stream has no other work.
@@ -541,8 +556,11 @@ impl<'a> ControlLoop<'a> {
             (self.has_sent_cutover || outbound.keeps_guest_waiting())
                 .then_some(Presence::Doubted { round_trip })
         });
+        let is_waiting = || outbound.keeps_guest_waiting();
+        let is_crawling = mirror.note_hold(outbound.held_since(now), is_waiting, now);
         let is_lost = outbound.silence(now) >= LOST_AFTER
             || is_gone
+            || is_crawling
             || is_limping
             || reading_since.is_some_and(|since| now >= since + LOST_AFTER)
             || outbound.is_sync_wait_overdue();
@@ -570,6 +588,7 @@ impl Drop for ControlLoop<'_> {
         *mirror.idle_state.lock() = None;
         *mirror.commands.lock() = None;
         mirror.presence.send_replace(Presence::Assumed);
+        mirror.hold.send_replace(None);
         let mut stats = mirror.stats.lock();
         (stats.is_destination_slow, stats.cannot_converge) = (false, false);
         drop(stats);

@@ -130,6 +130,11 @@ impl InFlight {
         self.applied() + self.sent as u64
     }
 
+    /// Returns the data in the frames that the peer has yet to apply.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

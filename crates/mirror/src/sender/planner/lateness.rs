@@ -11,7 +11,9 @@ use super::in_flight::Exchange;
 pub const LATE_AFTER: Duration = Duration::from_millis(100);
 /// The data ahead of a point is given the time that it would take at this rate. A standby that takes more
 /// than this is busy, and not late. It is 64 writes of 4 KiB.
-pub const BUSY_BYTES_PER_SECOND: u64 = 256 << 10;
+const BUSY_BYTES_PER_SECOND: u64 = 256 << 10;
+/// A guest that gets this much through, although it is held at times, is saturating its standby.
+pub const SATURATED_BYTES_PER_SECOND: u64 = 8 * BUSY_BYTES_PER_SECOND;
 
 /// What a standby's confirmations have shown over some time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -14,6 +14,7 @@ mod convergence;
 mod early;
 mod first_pass;
 mod handoff;
+mod hold;
 mod idle;
 mod in_flight;
 mod lateness;
@@ -48,7 +49,7 @@ use self::first_pass::{FirstPass, Measurement};
 use self::handoff::RunUp;
 pub use self::idle::IdleState;
 use self::in_flight::{AckAction, InFlight};
-pub use self::lateness::{BUSY_BYTES_PER_SECOND, LATE_AFTER, Lateness};
+pub use self::lateness::{LATE_AFTER, Lateness, SATURATED_BYTES_PER_SECOND};
 use self::outrun::Pace;
 use self::pre_sync::PreSync;
 use self::slow_peer::SlowPeer;
@@ -611,7 +612,7 @@ impl Outbound {
             (AckAction::Point { progress, as_of }, Some(standby), _) => {
                 standby.has_sealed_point = true;
                 (standby.cut_in_flight).take_if(|(_, frames)| *frames < self.in_flight.applied());
-                standby.sync_wait.confirm(progress);
+                standby.sync_wait.confirm(progress, now);
                 standby.as_of = standby.as_of.max(as_of);
                 self.volume
                     .sync_acks()

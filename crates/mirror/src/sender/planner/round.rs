@@ -84,6 +84,11 @@ impl Outbound {
         self.scatter.has_small_pieces()
     }
 
+    /// Returns the best recent rate, in which each small piece counts as a large one.
+    pub(crate) fn plain_bytes_per_second(&self) -> u64 {
+        self.scatter.as_plain_rate(self.bytes_per_second())
+    }
+
     fn observe_sync_wait(&mut self, now: Instant) {
         // The standby is not late with a write that the owner's own device is holding up.
         let wanted = self.wanted().map(|wanted| {

@@ -23,6 +23,12 @@ impl Scatter {
         self.cost_bytes = self.cost_bytes - self.cost_bytes / FORGETTING + cost_bytes;
     }
 
+    /// Returns the rate of a plain copy that would be as much work as copying `bytes_per_second` of these pieces.
+    pub(super) fn as_plain_rate(&self, bytes_per_second: u64) -> u64 {
+        let scaled = bytes_per_second.saturating_mul(self.cost_bytes) / self.data_bytes.max(1);
+        scaled.max(bytes_per_second)
+    }
+
     pub(super) fn has_small_pieces(&self) -> bool {
         self.cost_bytes > self.data_bytes + FORGETTING
     }
@@ -31,6 +37,16 @@ impl Scatter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn small_pieces_count_as_the_large_ones_that_would_be_as_much_work() {
+        let rate_with = |pieces| {
+            let mut scatter = Scatter::default();
+            scatter.count_batch(512 << 10, pieces);
+            scatter.as_plain_rate(100)
+        };
+        assert_eq!([1, 3, 33].map(rate_with), [100, 100, 800]);
+    }
 
     #[test]
     fn the_latest_batches_decide() {

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use tidewater_volume::StandbyProgress;
 
+use super::hold::Hold;
+
 /// A standby that is catching up confirms nothing until it has all that it lacks. This is long
 /// enough to resend a few damaged blocks with the syncs around them, and close to the 1.5 s that a
 /// silent standby gets.
@@ -29,12 +31,16 @@ pub(crate) struct SyncWait {
     is_overdue: bool,
     /// When the standby last confirmed a guest's request.
     answered_at: Option<Instant>,
+    pub(super) hold: Option<Hold>,
 }
 
 impl SyncWait {
     /// Records that the standby has applied a recovery point.
-    pub(crate) fn confirm(&mut self, progress: StandbyProgress) {
+    pub(crate) fn confirm(&mut self, progress: StandbyProgress, now: Instant) {
         self.confirmed = self.confirmed.join(progress);
+        if let Some((_, began)) = self.followed.filter(|(it, _)| self.confirmed.covers(*it)) {
+            self.hold = self.hold.and_then(|it| it.after_wait(began, now));
+        }
     }
 
     /// Returns for how long guests have waited for `progress`, which is about to be confirmed and `took` this long.
@@ -75,7 +81,9 @@ impl SyncWait {
         if self.followed.take_if(has_ended).is_some() {
             self.is_overdue = false;
         }
+        self.hold.take_if(|_| wanted.is_none());
         if let Some(wanted) = wanted.filter(|wanted| !self.confirmed.covers(*wanted)) {
+            self.hold = Some(Hold::with_wait(self.hold, now));
             let (_, since) = *self.followed.get_or_insert((wanted, now));
             let timeout = if is_catching_up {
                 CATCH_UP_TIMEOUT
@@ -108,12 +116,35 @@ mod tests {
         }
     }
 
+    /// Returns for how many milliseconds guests have been held, after waits and pauses of these lengths in turn.
+    fn held_millis(lengths: &[u64], bytes_in_flight: u64) -> Option<u128> {
+        let (mut wait, mut now) = (SyncWait::default(), Instant::now());
+        for (number, pair) in (1..).zip(lengths.chunks(2)) {
+            wait.observe(Some(up_to(number)), false, now);
+            now += Duration::from_millis(pair[0]);
+            wait.confirm(up_to(number), now);
+            wait.observe(Some(up_to(number)), false, now);
+            now += Duration::from_millis(pair[1]);
+        }
+        let since = wait.hold?.unexplained_since(bytes_in_flight, now)?;
+        Some((now - since).as_millis())
+    }
+
+    #[test]
+    fn late_waits_add_up_until_a_prompt_one_a_pause_or_much_data_ends_the_hold() {
+        assert_eq!(held_millis(&[300, 10, 400, 0], 0), Some(710));
+        assert_eq!(held_millis(&[300, 0, 5, 0, 400, 0], 0), Some(400));
+        assert_eq!(held_millis(&[300, 150, 400, 0], 0), Some(400));
+        assert_eq!(held_millis(&[300, 150], 0), None);
+        assert_eq!(held_millis(&[300, 10, 400, 0], 2 << 20), None);
+    }
+
     #[test]
     fn guests_that_always_wait_but_never_for_long_are_not_overdue() {
         let mut wait = SyncWait::default();
         let start = Instant::now();
         for second in 1..100 {
-            wait.confirm(up_to(second - 1));
+            wait.confirm(up_to(second - 1), start + Duration::from_secs(second));
             wait.observe(
                 Some(up_to(second)),
                 true,
@@ -134,16 +165,22 @@ mod tests {
         wait.observe(Some(up_to(6)), false, later);
         assert!(wait.is_overdue());
 
-        wait.confirm(StandbyProgress {
-            ticket: 0,
-            ..up_to(4)
-        });
+        wait.confirm(
+            StandbyProgress {
+                ticket: 0,
+                ..up_to(4)
+            },
+            later,
+        );
         wait.observe(None, false, later);
         assert!(wait.is_overdue());
-        wait.confirm(StandbyProgress {
-            ticket: 0,
-            ..up_to(5)
-        });
+        wait.confirm(
+            StandbyProgress {
+                ticket: 0,
+                ..up_to(5)
+            },
+            later,
+        );
         wait.observe(None, false, later);
         assert!(!wait.is_overdue());
     }

@@ -15,6 +15,9 @@ impl Outbound {
             return (self.slow_peer).acknowledged(exchange, self.in_flight.round_trip());
         };
         standby.lateness.bytes += exchange.bytes;
+        if let Some(hold) = &mut standby.sync_wait.hold {
+            hold.bytes += exchange.bytes;
+        }
         if let AckAction::Point { progress, .. } = action {
             let waited = standby
                 .sync_wait
@@ -45,6 +48,12 @@ impl Outbound {
         (self.standby.as_ref()).is_some_and(|it| it.sync_wait.is_waiting())
             && self.is_awaited()
             && self.volume.sync_acks().is_guest_waiting()
+    }
+
+    /// Returns since when this standby has held its guests without a break, unless their own data explains that.
+    pub(crate) fn held_since(&self, now: Instant) -> Option<Instant> {
+        let hold = self.standby.as_ref()?.sync_wait.hold?;
+        hold.unexplained_since(self.in_flight.bytes(), now)
     }
 
     /// Returns the shortest time in which the peer has acknowledged a frame.

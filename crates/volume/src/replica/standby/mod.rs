@@ -12,6 +12,7 @@ mod old_journal;
 mod points;
 mod reload;
 mod replaced;
+mod rewind;
 mod room;
 mod unproven;
 

@@ -92,7 +92,9 @@ impl TrackerTask {
 
     /// Starts every stage that is due by `now`. Returns when the next will be, if nothing else happens.
     pub fn start_due(&mut self, now: Instant) -> Option<Instant> {
+        let has_peers = !self.tracker.peer_trackers.lock().is_empty();
         let mut pipeline = self.tracker.pipeline.lock();
+        pipeline.set_has_peers(has_peers);
         while let Some((stage, sequence)) = pipeline.start_stage(now) {
             let tracker = Arc::clone(&self.tracker);
             let run = async move { (stage, tracker.run_stage(stage, sequence).await) };

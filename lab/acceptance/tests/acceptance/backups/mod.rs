@@ -3,6 +3,7 @@
 mod chains;
 mod exports;
 mod reverts;
+mod schedules;
 mod snapshots;
 mod vms;
 

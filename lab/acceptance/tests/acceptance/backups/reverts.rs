@@ -15,7 +15,7 @@ use super::{Export, KnownDisk, SIZE_BYTES, index};
 use crate::harness::{ClusterExt, MIB, with_cluster};
 
 impl KnownDisk<'_> {
-    fn revert(&self, (name, content): &Known) -> Result<()> {
+    pub(super) fn revert(&self, (name, content): &Known) -> Result<()> {
         let line = format!("snapshot revert {} --name {name}", self.name);
         // A client that has just left may still be counted, and a standby may have yet to get the snapshot.
         wait_for("the revert", TIMEOUT, || self.cluster.operate(&line))?;
@@ -23,7 +23,7 @@ impl KnownDisk<'_> {
         Ok(())
     }
 
-    fn ensure_current(&self, host: &str) -> Result<()> {
+    pub(super) fn ensure_current(&self, host: &str) -> Result<()> {
         let (uri, host) = (
             self.cluster.node(host).follow_uri(self.name),
             host.to_owned(),
@@ -132,6 +132,10 @@ fn interrupted(
     wait_until("the last writes", TIMEOUT, || starts_with(&disk.content()))?;
     let answer = thread::scope(|scope| {
         let revert = scope.spawn(|| cluster.operate("snapshot revert db --name day-0"));
+        // A reader of the standby counts as a guest, and would have the order refused.
+        wait_until("the order", TIMEOUT, || {
+            Ok(cluster.operate("disk show db")?["reverting_to"] == "day-0")
+        })?;
         wait_until("the revert to begin", TIMEOUT, || starts_with(&known.1))?;
         for line in [
             "disk attach db --host ash --force",
@@ -231,6 +235,10 @@ fn a_standby_with_half_of_a_revert_does_it_again_although_the_snapshot_has_been_
             cluster.operate("disk recover db --as copy")
         })?;
         ensure!(copy["recovered_from"]["is_unfinished"] == true);
+        let plan = wait_for("the dry run", TIMEOUT, || {
+            cluster.operate("failover --host ash --accept-loss 1h --dry-run")
+        })?;
+        ensure!(plan["losses"][0]["repeats_revert"] == true, "{plan}");
         wait_for("the failover", TIMEOUT, || {
             cluster.operate("failover --host ash --accept-loss 1h")
         })?;
@@ -256,6 +264,10 @@ fn a_standby_ends_a_revert_that_the_registry_has_forgotten() -> Result<()> {
         })?;
         cluster.node("ash").wipe()?;
         cluster.node("ash").start()?;
+        wait_until("the warning", TIMEOUT, || {
+            let reason = cluster.operate("disk show db")?["waiting"]["reason"].to_string();
+            Ok(reason.contains("birch may lack the end of a revert"))
+        })?;
         wait_for("the start", TIMEOUT, || {
             cluster.operate("disk force-start db --use birch")
         })?;

@@ -15,9 +15,14 @@
 mod owner;
 mod replica;
 
+use std::io;
+
 use serde::{Deserialize, Serialize};
+use tidewater_mirror::DriveShare;
 use tidewater_ownership::SnapshotId;
+use tidewater_transport::ThreadPool;
 use tidewater_volume::{AnchorState, BlockRange, SnapshotOffer};
+use tokio_util::sync::CancellationToken;
 
 pub(in crate::copy) use self::owner::{SentSnapshots, keep_sent};
 pub(in crate::copy) use self::replica::ReceivedSnapshots;
@@ -25,6 +30,8 @@ pub(crate) use self::replica::take_snapshots;
 
 /// Each end gives its drive this much at a time, or a quarter while guests use that. It is a judgement.
 const STEP_BYTES: u64 = 4 << 20;
+/// This many steps may wait between the drive and the connection, so that neither stops while the other stalls.
+const QUEUED_STEPS_MAX: usize = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Request {
@@ -53,9 +60,22 @@ enum Reply {
     Failed(String),
 }
 
-fn step_bytes(copy: &crate::copy::LocalCopy) -> u64 {
-    match copy.drive_share.queue.has_guests(std::time::Instant::now()) {
+fn step_bytes(drive_share: &DriveShare) -> u64 {
+    match drive_share.queue.has_guests(std::time::Instant::now()) {
         true => STEP_BYTES / 4,
         false => STEP_BYTES,
     }
+}
+
+/// Runs `work` on a thread of `pool`, until it ends or the caller is dropped. On the thread that makes the agent's decisions, the
+/// transfers of all disks would share one core for their checksums and TLS.
+async fn on_thread<T: Send + 'static>(
+    pool: &'static ThreadPool,
+    group: u64,
+    work: impl Future<Output = io::Result<T>> + Send + 'static,
+) -> io::Result<T> {
+    let dropped = CancellationToken::new();
+    let _guard = dropped.clone().drop_guard();
+    let ended = pool.run(group, || dropped.run_until_cancelled_owned(work));
+    ended.await?.ok_or(io::ErrorKind::Interrupted)?
 }

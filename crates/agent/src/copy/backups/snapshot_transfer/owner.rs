@@ -8,18 +8,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_mirror::{Mirror, SideCopy};
+use tidewater_mirror::{DriveShare, Mirror, SideCopy};
 use tidewater_ownership::{CopyId, CopyLocation, Mode, SnapshotId};
 use tidewater_volume::{Differences, LaneQueue, OldRun, SnapshotSender, block_count, unblock};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
-use super::{Reply, Request, step_bytes};
+use super::{QUEUED_STEPS_MAX, Reply, Request, on_thread, step_bytes};
 use crate::context::Backoff;
 use crate::copy::audit::CHECK_LIFETIME;
 use crate::copy::backups::exchange::{Exchange, await_point};
 use crate::copy::handle::{LocalCopy, Outgoing};
 use crate::peer::handshake::PeerRequest;
+use crate::threads;
 
 /// How often a replica is asked what it holds, and the longest pause between two tries. The constants here are judgements.
 const ASK_INTERVAL: Duration = Duration::from_secs(3);
@@ -129,7 +130,7 @@ impl LocalCopy {
         let mut session = Session {
             copy: self,
             mirror: &mirror,
-            known: &snapshots.known,
+            snapshots: &snapshots,
             turn,
             wants_check: needs_check && is_check_due,
         };
@@ -198,14 +199,26 @@ pub(in crate::copy) async fn keep_sent(
 /// One try to bring a replica's snapshots up to date.
 struct Session<'a> {
     copy: &'a LocalCopy,
-    mirror: &'a Mirror,
-    known: &'a Mutex<Known>,
+    mirror: &'a Arc<Mirror>,
+    snapshots: &'a Arc<SentSnapshots>,
     turn: &'a mut Turn,
     wants_check: bool,
 }
 
 impl Session<'_> {
+    /// A host that loses power resets no connection, and only the stream notices that soon. So this ends with the stream.
     async fn run(&mut self, to: &CopyLocation) -> io::Result<()> {
+        let mut status = self.mirror.status();
+        let was_connected = status.borrow().is_connected;
+        tokio::select! {
+            sent = self.send_all(to) => sent,
+            _ = status.wait_for(|it| it.is_connected != was_connected) => {
+                Err(io::Error::other("the stream to the other copy has been interrupted"))
+            }
+        }
+    }
+
+    async fn send_all(&mut self, to: &CopyLocation) -> io::Result<()> {
         let request = PeerRequest::Snapshots {
             from: self.copy.id(),
         };
@@ -236,14 +249,14 @@ impl Session<'_> {
             let mut needed = offer.anchor.iter().chain([&offer.snapshot.id]);
             Some(offer.number) == unfinished && needed.all(|id| wanted.contains(id))
         });
-        if std::mem::replace(&mut self.known.lock().holds, holds.clone()) != holds {
+        if std::mem::replace(&mut self.snapshots.known.lock().holds, holds.clone()) != holds {
             self.copy.context.report_due.notify_one();
         }
         if resumed.is_some() {
             self.expect_no_difference()?;
             return Ok(resumed);
         }
-        self.known.lock().sent_bytes = 0;
+        self.snapshots.known.lock().sent_bytes = 0;
         if wanted.iter().all(|id| holds.contains(id)) {
             return Ok(None);
         }
@@ -287,17 +300,19 @@ impl Session<'_> {
         let differences = unblock(move || shared.accept(&state, &received.into_inner())).await?;
         // An anchor that has been refused once would be refused for ever.
         self.turn.unfinished = Some(sender);
-        self.known.lock().failures = None;
+        self.snapshots.known.lock().failures = None;
 
         let is_urgent = self.copy.unsent_snapshot_bytes(self.mirror.peer()) <= URGENT_BYTES_MAX;
-        let mut side_copy = self.mirror.begin_side_copy(exchange.overhead, is_urgent);
-        let (mut differences, mut runs) = self.read(differences).await?;
-        while let Some(these) = runs {
-            let sent = self.send_runs(exchange, &mut side_copy, these);
-            ((differences, runs), ()) = tokio::try_join!(self.read(differences), sent)?;
-        }
+        let outflow = Outflow {
+            exchange: exchange.clone(),
+            mirror: Arc::clone(self.mirror),
+            drive_share: Arc::clone(&self.copy.drive_share),
+            snapshots: Arc::clone(self.snapshots),
+        };
+        let sent = Box::pin(outflow.run(differences, is_urgent));
+        let count = on_thread(&threads::LEND, self.copy.thread_group, sent).await?;
         (self.expect_no_difference()).inspect_err(|_| self.turn.unfinished = None)?;
-        exchange.send(&Request::Finish(differences.count())).await
+        exchange.send(&Request::Finish(count)).await
     }
 
     /// A repair changes the replica's image and not its position, so an anchor is sound only once that has ended.
@@ -309,30 +324,51 @@ impl Session<'_> {
             false => Ok(()),
         }
     }
+}
 
-    async fn read(
-        &self,
-        mut differences: Differences,
-    ) -> io::Result<(Differences, Option<Vec<OldRun>>)> {
-        self.copy.drive_share.rest().await;
-        let (turns, bytes) = (
-            LaneQueue::for_reading(&self.copy.drive_share.queue),
-            step_bytes(self.copy),
-        );
-        unblock(move || {
-            let runs = turns.in_turn(bytes, || differences.read(bytes))?;
-            Ok((differences, runs))
-        })
-        .await
+/// Sends one snapshot's blocks.
+struct Outflow {
+    exchange: Exchange,
+    mirror: Arc<Mirror>,
+    drive_share: Arc<DriveShare>,
+    snapshots: Arc<SentSnapshots>,
+}
+
+impl Outflow {
+    /// Sends all of `differences`, and returns their count.
+    async fn run(mut self, mut differences: Differences, is_urgent: bool) -> io::Result<u64> {
+        let (mirror, drive_share) = (Arc::clone(&self.mirror), Arc::clone(&self.drive_share));
+        let (queue, mut queued) = mpsc::channel(QUEUED_STEPS_MAX);
+        let read = async move {
+            while let Ok(place) = queue.reserve().await {
+                drive_share.rest().await;
+                let turns = LaneQueue::for_reading(&drive_share.queue);
+                let bytes = step_bytes(&drive_share);
+                let step = move || {
+                    (
+                        turns.in_turn(bytes, || differences.read(bytes)),
+                        differences,
+                    )
+                };
+                let runs;
+                (runs, differences) = unblock(step).await;
+                let Some(runs) = runs? else { break };
+                place.send(runs);
+            }
+            Ok(differences.count())
+        };
+        let sent = async {
+            let mut side_copy = mirror.begin_side_copy(self.exchange.overhead, is_urgent);
+            while let Some(runs) = queued.recv().await {
+                self.send(&mut side_copy, runs).await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(read, sent).map(|(count, ())| count)
     }
 
     /// Sends at least one frame, so that the replica knows that this end works.
-    async fn send_runs(
-        &self,
-        exchange: &mut Exchange,
-        side_copy: &mut SideCopy<'_>,
-        runs: Vec<OldRun>,
-    ) -> io::Result<()> {
+    async fn send(&mut self, side_copy: &mut SideCopy<'_>, runs: Vec<OldRun>) -> io::Result<()> {
         let frame_bytes = side_copy.frame_bytes();
         let mut runs = runs
             .into_iter()
@@ -346,8 +382,10 @@ impl Session<'_> {
                 payload.push(data);
             }
             side_copy.pay(bytes).await;
-            exchange.send_with(&Request::Blocks(list), &payload).await?;
-            self.known.lock().sent_bytes += bytes;
+            self.exchange
+                .send_with(&Request::Blocks(list), &payload)
+                .await?;
+            self.snapshots.known.lock().sent_bytes += bytes;
             if runs.peek().is_none() {
                 return Ok(());
             }

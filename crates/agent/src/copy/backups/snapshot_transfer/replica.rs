@@ -15,12 +15,13 @@ use tidewater_volume::storage::is_out_of_space;
 use tidewater_volume::{
     BLOCK_BYTES, BlockRange, LaneQueue, OldRun, SnapshotOffer, SnapshotReceiver, unblock,
 };
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
-use super::{Reply, Request, step_bytes};
+use super::{QUEUED_STEPS_MAX, Reply, Request, on_thread, step_bytes};
 use crate::copy::backups::exchange::{Exchange, await_point};
 use crate::copy::handle::LocalCopy;
+use crate::threads;
 
 /// How long an unfinished snapshot waits for its owner to connect again. It is a judgement.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(300);
@@ -100,7 +101,7 @@ async fn serve(copy: &Arc<LocalCopy>, exchange: &mut Exchange) -> io::Result<()>
 async fn check(copy: &Arc<LocalCopy>, exchange: &mut Exchange) -> io::Result<()> {
     let (copy, (stepped, mut steps)) = (Arc::clone(copy), watch::channel(()));
     let turns = LaneQueue::for_reading(&copy.drive_share.queue);
-    let (go, may_go) = tokio::sync::mpsc::channel::<()>(1);
+    let (go, may_go) = mpsc::channel::<()>(1);
     let (drive_share, mut may_go) = (Arc::clone(&copy.drive_share), may_go);
     let checked = unblock(move || {
         copy.volume.check_snapshots(|bytes, step| {
@@ -177,21 +178,37 @@ async fn receive(
     exchange.send(&Reply::Accepted(state)).await?;
     exchange.send_blocks(&received).await?;
 
-    let (mut runs, mut count) = next_batch(copy, exchange).await?;
-    while count.is_none() {
-        ((), (runs, count)) =
-            tokio::try_join!(add(copy, number, runs), next_batch(copy, exchange))?;
-    }
-    add(copy, number, runs).await?;
+    let added = Box::pin(add_all(Arc::clone(copy), exchange.clone(), number));
+    let count = on_thread(&threads::FILL, copy.thread_group, added).await?;
     let shared = Arc::clone(copy);
     let finish = move || {
         let mut unfinished = shared.received_snapshots.unfinished.lock();
         let receiver = unfinished.take_if(|it| it.offer().number == number);
-        receiver
-            .ok_or(io::ErrorKind::Interrupted)?
-            .finish(count.unwrap_or_default())
+        receiver.ok_or(io::ErrorKind::Interrupted)?.finish(count)
     };
     copy.keep_snapshot_if_wanted(id, finish).await
+}
+
+/// Adds all that the owner sends for the offer `number`, and returns its count of the blocks.
+async fn add_all(copy: Arc<LocalCopy>, mut exchange: Exchange, number: u64) -> io::Result<u64> {
+    let (copy, (queue, mut queued)) = (&copy, mpsc::channel(QUEUED_STEPS_MAX));
+    let received = async move {
+        loop {
+            let place = queue.reserve().await.map_err(io::Error::other)?;
+            let (runs, count) = next_batch(copy, &mut exchange).await?;
+            place.send(runs);
+            if let Some(count) = count {
+                return Ok(count);
+            }
+        }
+    };
+    let added = async {
+        while let Some(runs) = queued.recv().await {
+            add(copy, number, runs).await?;
+        }
+        io::Result::Ok(())
+    };
+    tokio::try_join!(received, added).map(|(count, ())| count)
 }
 
 /// Receives some runs. If they are the last, it also returns how many blocks there have been in all.
@@ -200,7 +217,7 @@ async fn next_batch(
     exchange: &mut Exchange,
 ) -> io::Result<(Vec<OldRun>, Option<u64>)> {
     let (mut runs, mut bytes) = (Vec::new(), 0);
-    while bytes < step_bytes(copy) && runs.len() < BATCH_RUNS_MAX {
+    while bytes < step_bytes(&copy.drive_share) && runs.len() < BATCH_RUNS_MAX {
         match exchange.receive_with().await? {
             (Request::Blocks(list), mut payload) => {
                 bytes += payload.len() as u64;

@@ -25,6 +25,9 @@ use crate::write_op::WriteOp;
 /// How long a write that nobody waits for stays staged, so that later writes can share its record in
 /// the log. The value is a judgement, and was not measured.
 const BATCH_DELAY: Duration = Duration::from_millis(5);
+/// The same while no peer needs the write. Its guest commits, so a flush will soon log it, and an earlier record would only
+/// cost the drive a sync and a receipt. See `journal/commits-beside-a-copy.md`.
+const LONE_BATCH_DELAY: Duration = Duration::from_millis(50);
 /// How long a log is idle before it gets a receipt. A timer may be 1 ms late, and the receipt is promised within 5 ms.
 const RECEIPT_DELAY: Duration = Duration::from_millis(3);
 /// How long the image may hold unsynced writes, which are sent again after a crash.
@@ -118,6 +121,8 @@ pub(super) struct Pipeline {
     landed_bytes: u64,
     /// How much may be staged, while the drive cannot keep up.
     ration_bytes: Option<u64>,
+    /// How long a write that nobody waits for stays out of the log.
+    log_delay: Duration,
 
     logged: Sequence,
     applied: Sequence,
@@ -178,6 +183,7 @@ impl Pipeline {
             sealed_bytes: 0,
             landed_bytes: 0,
             ration_bytes: None,
+            log_delay: BATCH_DELAY,
             logged: applied,
             applied,
             applied_cost_bytes,
@@ -397,6 +403,15 @@ impl Pipeline {
     pub(super) fn want_room(&mut self) {
         let last_sealed = self.sealed.back().map(|batch| batch.sequence);
         self.apply_wanted = self.apply_wanted.max(last_sealed.unwrap_or(self.newest()));
+    }
+
+    /// Records whether any peer needs the writes.
+    pub(super) fn set_has_peers(&mut self, has_peers: bool) {
+        self.log_delay = if has_peers {
+            BATCH_DELAY
+        } else {
+            LONE_BATCH_DELAY
+        };
     }
 
     /// Records that there is work for [`Stage::Sync`].
@@ -688,14 +703,14 @@ impl Pipeline {
         };
         let due = match stage {
             Stage::Log => match self.first_unlogged() {
-                Some(batch) => self.due_for(batch, batch.work_bytes()),
+                Some(batch) => self.due_for(batch, batch.work_bytes(), BATCH_DELAY),
                 None if self.holder_of_next_slot().is_some() => Due::Never,
-                None => self.due_for(&self.open, self.open.work_bytes()),
+                None => self.due_for(&self.open, self.open.work_bytes(), self.log_delay),
             },
             // Committed batches are in no hurry, so they gather here and are written together.
             Stage::Apply => match self.sealed.front() {
                 Some(batch) if batch.sequence <= self.logged => {
-                    self.due_for(batch, self.sealed_bytes)
+                    self.due_for(batch, self.sealed_bytes, BATCH_DELAY)
                 }
                 _ => Due::Never,
             },
@@ -713,11 +728,11 @@ impl Pipeline {
     }
 
     /// Returns when a stage is due whose oldest batch is `batch`, and that has `work_bytes` to do.
-    fn due_for(&self, batch: &Batch, work_bytes: u64) -> Due {
+    fn due_for(&self, batch: &Batch, work_bytes: u64, delay: Duration) -> Due {
         match batch.since {
             None => Due::Never,
             Some(_) if batch.sequence <= self.apply_wanted || self.is_large(work_bytes) => Due::Now,
-            Some(since) => Due::At(since + BATCH_DELAY),
+            Some(since) => Due::At(since + delay),
         }
     }
 }

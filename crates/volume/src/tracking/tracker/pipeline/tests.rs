@@ -66,6 +66,30 @@ fn a_guest_that_commits_wakes_the_task_once_for_many_batches() {
 }
 
 #[test]
+fn writes_that_no_peer_needs_share_the_record_of_their_guests_next_flush() {
+    // A guest writes every millisecond, and flushes after every 15 writes.
+    let records_without_a_flush = |has_peers| {
+        let start = Instant::now();
+        let mut pipeline = with_task(start);
+        pipeline.set_has_peers(has_peers);
+        let mut records = 0;
+        for millis in 1..=150 {
+            let now = start + Duration::from_millis(millis);
+            write(&mut pipeline, 1, now);
+            let is_flushed = millis % 15 == 0;
+            if is_flushed || pipeline.due(Stage::Log) <= Due::At(now) {
+                records += u32::from(!is_flushed);
+                log(&mut pipeline, Contents::Proof);
+            }
+        }
+        write(&mut pipeline, 1, start);
+        assert!(pipeline.due(Stage::Log) <= Due::At(start + LONE_BATCH_DELAY));
+        records
+    };
+    assert_eq!([false, true].map(records_without_a_flush), [0, 20]);
+}
+
+#[test]
 fn a_batch_is_not_sealed_in_the_middle_of_a_write() {
     let now = Instant::now();
     let mut pipeline = with_task(now);

@@ -10,7 +10,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{Position, Validity};
 
-use crate::state::{IDENTITY_FILE, Identity, State};
+use super::{IDENTITY_FILE, Identity, State};
 use crate::storage::{Directory, FileTime, is_earlier, is_same_moment};
 
 /// What a state file says about the image beside it.
@@ -85,7 +85,7 @@ pub(crate) struct StampFinding {
 
 impl StampFinding {
     /// Whether another program has put an image here that is not known to be the stamp's.
-    pub(super) fn shows_other_image(self) -> bool {
+    pub(crate) fn shows_other_image(self) -> bool {
         self.is_backdated || (self.is_copied && !self.has_same_time)
     }
 }

@@ -1,5 +1,7 @@
 //! Replicas come to hold their owner's snapshots, while the guest writes, the streams lag, hosts crash and drives fail.
 
+mod reverts;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,7 +10,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_ownership::{Snapshot, SnapshotId};
-use tidewater_simulation::{BadSector, Disk, Fault, Peer, World, seeds, with_checksums};
+use tidewater_simulation::{
+    BadSector, Disk, Fault, Peer, World, new_snapshot, seeds, with_checksums,
+};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{
     BLOCK_BYTES, BlockRange, Migration, SnapshotReceiver, SnapshotSender, Volume, WriteOp,
@@ -93,18 +97,32 @@ impl Story {
 
     fn take(&mut self) -> SnapshotId {
         let owner = Arc::clone(self.world.volume(None));
-        let id = SnapshotId(fastrand::u64(..));
-        let snapshot = Snapshot {
-            id,
-            name: "monday".parse().unwrap(),
-            taken_at: Default::default(),
-            size_bytes: 0,
-            disks: 1,
-            listed: Default::default(),
-        };
+        let snapshot @ Snapshot { id, .. } = new_snapshot();
         Volume::take_snapshots(&[(Arc::clone(&owner), snapshot)]).unwrap();
+        // This may have begun the tracking of writes, whose first position a standby can then have.
+        self.world.note_position();
         (self.contents).insert(id, owner.image().read(0..owner.size_bytes()).unwrap());
         id
+    }
+
+    /// Has the standby take one by itself, and returns whether it has. Its host may crash meanwhile.
+    fn take_on_standby(&mut self) -> bool {
+        self.world.check_standby();
+        let (host, snapshot) = (Some(Peer::Standby), new_snapshot());
+        let standby = Arc::clone(self.world.volume(host));
+        let Some(point) = standby.replica().open_frozen_view(u64::MAX).unwrap() else {
+            return false;
+        };
+        let (id, content) = (snapshot.id, point.read(0..point.size_bytes()).unwrap());
+        self.contents.insert(id, content);
+        let crash = any(&[None, None, Some(Fault::Kill), Some(Fault::PowerCut)]);
+        crash.inspect(|it| self.world.disk(host).arm(*it, fastrand::u32(..60)));
+        let is_taken =
+            Volume::take_standby_snapshots(&[(standby, snapshot)], None, |_, _| true).is_ok();
+        crash.inspect(|it| self.world.crash(host, *it));
+        assert!(!is_taken || held(self.world.volume(host)).contains(&id));
+        assert!(!held(self.world.volume(None)).contains(&id));
+        is_taken
     }
 
     /// Sends `peer` one snapshot, and returns whether it lacked any. The connection may break, and lose what it carried.
@@ -259,6 +277,44 @@ fn a_snapshot_that_a_replica_holds_reads_as_its_instant() {
 }
 
 #[test]
+fn a_snapshot_that_a_standby_takes_reads_as_its_point_among_those_that_it_is_sent() {
+    let [stories, taken] = [(); 2].map(|()| AtomicU64::new(0));
+    let tell = || {
+        let mut story = Story::new();
+        story.world.record_changes();
+        for _ in 0..20 {
+            (0..fastrand::u8(..4)).for_each(|_| story.step());
+            taken.fetch_add(story.take_on_standby().into(), Relaxed);
+            story.stir();
+        }
+        PEERS.into_iter().for_each(|peer| story.send_all(peer));
+        story.check();
+        stories.fetch_add(1, Relaxed);
+    };
+    seeds(0..60, tell);
+    seeds(60..120, || with_checksums(tell));
+    let (stories, taken) = (stories.into_inner(), taken.into_inner());
+    assert!(
+        stories < 100 || taken > 5 * stories,
+        "only {taken} were taken"
+    );
+}
+
+#[test]
+fn a_snapshot_that_a_vms_standbys_take_stays_at_their_common_point() {
+    let [stories, checked] = [(); 2].map(|()| AtomicU64::new(0));
+    seeds(0..100, || {
+        checked.fetch_add(tidewater_simulation::explore_standby_snapshots(), Relaxed);
+        stories.fetch_add(1, Relaxed);
+    });
+    let (stories, checked) = (stories.into_inner(), checked.into_inner());
+    assert!(
+        stories < 100 || checked > 10 * stories,
+        "only {checked} were checked"
+    );
+}
+
+#[test]
 fn a_copy_that_a_disk_returns_to_is_sent_only_the_new_snapshots() {
     seeds(0..20, || {
         with_checksums(|| {
@@ -292,6 +348,14 @@ fn an_unreadable_block_that_is_overwritten_costs_the_snapshots_only_that_block()
         for (host, id) in [(None, first), (None, second), (Some(Peer::Standby), first)] {
             assert_eq!(story.unreadable_blocks(host, id), [10]);
         }
+        // The owner reports just those two, also after a crash.
+        story.take();
+        story.world.crash(None, Fault::PowerCut);
+        let doubted = story.world.volume(None).doubted_snapshots();
+        assert_eq!(
+            Vec::from_iter(doubted.iter().map(|it| it.id)),
+            [first, second]
+        );
     });
 }
 
@@ -343,6 +407,21 @@ fn a_standby_whose_wrong_block_is_repaired_is_sent_its_snapshots_again() {
     .unwrap();
     story.send_all(Peer::Standby);
     assert_eq!(story.transfers, 2);
+}
+
+#[test]
+fn many_snapshots_are_sent_again_without_waiting_for_a_merge_in_the_background() {
+    let (mut story, _) = Story::with_snapshot();
+    for _ in 0..40 {
+        story.take();
+        story.world.write(0..8);
+    }
+    story.send_all(Peer::Standby);
+    let standby = story.world.volume(Some(Peer::Standby)).replica();
+    (standby.keep_replaced(1, &vec![BlockRange::single(10)])).unwrap();
+    story.send_all(Peer::Standby);
+    assert_eq!(story.transfers, 2 * 41);
+    story.check();
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tidewater_ownership::Sequence;
 
-use super::listing::{Listing, ListingLog};
+use crate::checksums::{LastRun, Listing, ListingLog};
 use crate::state::{LOG_FILE, Staging};
 use crate::storage::{Directory, FileTime, is_corrupt};
 use crate::tracking::is_log_damaged;
@@ -14,16 +14,19 @@ use crate::{log, replica};
 
 /// What is known of how the copy was last left.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Crash {
+pub(super) struct Crash {
     /// The time of the image's last write, if it is known to have kept its unsynced writes.
     pub cached: Option<FileTime>,
     /// What the state file says about a standby's log.
     pub staging: Staging,
 }
 
-impl Crash {
-    /// Returns the blocks of the records in `listing`, unless any of those may be lost. It blocks.
-    pub(super) fn blocks_of(
+impl LastRun for Crash {
+    fn cached(&self) -> Option<FileTime> {
+        self.cached
+    }
+
+    fn blocks_of(
         &self,
         directory: &dyn Directory,
         Listing { log, from }: Listing,
