@@ -45,12 +45,6 @@ groups:
           severity: warning
         annotations:
           summary: A disk's owner or standby lacks a snapshot. Run `tidewater alerts` to see which, and whether another host has it.
-      - alert: TidewaterSnapshotOverdue
-        expr: max(cluster:tidewater_alerts{kind="snapshot_overdue"}) > 0
-        labels:
-          severity: warning
-        annotations:
-          summary: A disk has missed a scheduled snapshot. Run `tidewater alerts` to see which, and why.
       - alert: TidewaterSecondWriter
         expr: max(cluster:tidewater_alerts{kind="second_writer"}) > 0
         labels:

@@ -27,6 +27,8 @@ An owner that is cut off from both goes on acknowledging writes, and nothing can
 
 ## A protected VM
 
+This was built in d97ce554, and taken out again, because a round of fixes adds no features. Such a VM is refused, and `vm recover` does the job.
+
 Each of its asynchronous standbys would start from its own newest point, and those do not fit together. So such a VM was refused at first. The options were compared by reasoning, and only the last was built.
 
 | option | verdict |

@@ -51,20 +51,6 @@ transaction that makes the change. Both reach only disks that are named by a UUI
 The driver could start a move after each attachment. That is lost if the driver dies in between, and refused if the VM moves on before its disks have arrived. So Cinder's attachment gives the VM [a machine's entry](openstack-draining.md#a-server-is-a-machine), and the disks follow that as they do under libvirt.
 An empty volume is so placed at its first attachment without any data to send. One from an image is sent twice, since Cinder fills it before it learns of a host.
 
-## Snapshots
-
-A snapshot of Cinder's is the snapshot of its volume's disk that is named by its id, so neither side stores anything about the other. The role `cinder` may take, delete and revert to those of one volume at a time, and never a VM's.
-
-| question | choice | what lost, and why |
-| --- | --- | --- |
-| Does Cinder take a snapshot of its own before a revert? | No. An interrupted revert ends by itself. | Its default would need room for all that the revert overwrites, and no snapshot can be taken while an earlier revert is unfinished. |
-| What if a revert is refused? | The driver tries for 45 s. | Any failure leaves the volume in `error`, which a tenant cannot end, and a new standby lacks the snapshot only for a moment. |
-| What if a deletion is refused? | The snapshot is *busy* if Tidewater lists it. | Cinder calls a busy snapshot `available`, even one that was never taken. |
-| How large is a volume from a snapshot? | What was asked for, or the snapshot's size if that is larger. | The disk's present size would be too much after a growth. |
-
-The loop that mends volumes leaves snapshots alone. Deleting those that Cinder does not know would destroy them after a restore of Cinder's database. So a snapshot whose taking ends only after Cinder has deleted its record stays until its volume goes,
-and Cinder does not learn that one has been lost. `snapshot_lost` tells the operator, and a tenant who uses it gets an error.
-
 ## The libvirt service
 
 Its hook and the drivers would both attach and hand over, and it would restart VMs without Nova's knowledge. So it treats a domain with Nova's metadata as having none of Tidewater's disks. Its guards against a start on the wrong host and against outdated memory
@@ -80,11 +66,10 @@ Two clouds at a time shared five cores of a machine with a load of 40 to 330. Th
 | `Servers`, `Volumes`, `Evacuations` | the other operations, and the refusals |
 | `Kills` and `KillsWhile...` | either nova-compute, either agent, cinder-volume or both controllers, at the attachment, the copy, the handover and the detachment |
 | `Draining` | server groups, a cold migration, a return, a refusal by the scheduler, kills, and a rollout that reboots every host |
-| `Snapshots` | one of a running guest that is migrated, cloned and reverted to, with every byte compared and both booted; an image of a server; a growth; one that is lost, and one that cannot be taken |
-| Tempest 47 | Of 238, 221 passed and none failed, in 406 s. Before the driver had snapshots, 180 of 206 passed. |
+| Tempest 47 | Of 206, 180 passed and none failed, in 351 s. |
 
-Tempest skipped 17. They need backups (4), multi-attach (2), a second back end (2), or else encryption, managing an existing volume or snapshot, a TPM, a serial console or Nova's manager role (one each).
-Three need trunk ports, which this Neutron lacks. They fail, and Tempest turns that into a skip because it marks them as unstable. Tempest itself has no test of a revert.
+Tempest skipped 26. They need snapshots (11), backups (3), multi-attach (2), a second back end (2), or else encryption, managing an existing volume, a TPM, a serial console or Nova's manager role (one each).
+Three need trunk ports, which this Neutron lacks. They fail, and Tempest turns that into a skip because it marks them as unstable.
 
 ## In the suite
 

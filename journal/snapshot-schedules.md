@@ -1,6 +1,6 @@
 # A schedule deletes a snapshot only for a newer one, and a standby takes its own
 
-Date: 2027-01-10. Status: in force.
+Date: 2027-01-10. Status: taken out again, with Cinder's snapshots and clones from any holder, because a round of fixes adds no features. d97ce554 has the code. The four fixes under "What went wrong" stay.
 
 ## The problem
 

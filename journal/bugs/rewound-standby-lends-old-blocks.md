@@ -1,6 +1,6 @@
 # An owner took old blocks from a standby that had gone back
 
-Date: 2027-01-10. Found by: the check from outside. Status: fixed.
+Date: 2027-01-10. Found by: the check from outside. Status: fixed, and then gone with its feature, which d97ce554 has.
 
 **How it showed.** A protected VM's owner lost power, and `failover --accept-loss` took its standbys back to their common point. The registry was restored before any disk had been claimed, and the old owner returned.
 The alert advised `disk force-start --use` with that owner. Up to three of a disk's last flushed writes were then gone, and the VM's disks did not fit together. No alert fired, and no copy was kept.

@@ -7,7 +7,7 @@ HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parent.parent
 PROMISES = {int(number): text for number, text in re.findall(r'^- \*+P(\d+)\*+ (.*)$', (PROJECT / 'docs/promises.md').read_text(), re.M)}
 PROMISES = dict(sorted(PROMISES.items()))
-GIVEN = {*range(1, 226), *range(240, 244), *range(260, 265), *range(270, 276), *range(280, 283)}  # Later ones are numbered in tens, by subject.
+GIVEN = {*range(1, 226), *range(240, 244), *range(260, 265), *range(270, 276)}  # Later ones are numbered in tens, by subject.
 assert GIVEN <= set(PROMISES), f'docs/promises.md has lost the promises {sorted(GIVEN - set(PROMISES))}'
 # The promises that each claim of the drills tests.
 CLAIMS = {'FlushedWriteSurvives': [1, 2, 6], 'AcknowledgedWriteIsVisible': [3], 'OnlyWrittenDataIsRead': [5, 12], 'OnlyTheOwnerWrites': [11], 'EpochsOnlyRise': [14],
@@ -20,11 +20,9 @@ LIBVIRT_STORIES = dict(migrations='migration new_mark second_start saved_memory 
 # The promises that each scenario of lab/openstack tests, by the beginning of its name. None tests P202 or P203.
 SCENARIOS = {'Short.test_a_guest': [195, 199], 'Short.test_a_nova': [206], 'Servers.': [195], 'Kills': [196], 'Kills.test_the_sources_nova': [197],
              'Kills.test_cinders_api_and_the_new_qemu': [197], 'Evacuations.': [198], 'Draining.': [199], 'Draining.test_a_host_that_an_operator': [200],
-             'Draining.test_one_rollout': [201], 'Arrivals.': [225], 'Volumes.test_growth': [204], 'Volumes.test_a_type': [205], 'Volumes.test_what_is_not': [205],
-             'Snapshots.': [205], 'Tempest.': [207]}
+             'Draining.test_one_rollout': [201], 'Arrivals.': [225], 'Volumes.test_growth': [204], 'Volumes.test_a_type': [205], 'Volumes.test_what_is_not': [205], 'Tempest.': [207]}
 # One scenario for each of those promises but P207, which needs all of Tempest.
 SAMPLE = '''Short Volumes.test_growth_copies_and_a_rebuild Volumes.test_a_type_sets_the_standby_and_the_limits Evacuations.test_after_a_failover Kills.test_the_sources_nova
-Snapshots.test_one_of_a_running_guest_outlasts_a_migration_and_is_cloned_and_reverted_to
 Arrivals.test_a_host_must_stay_on_while_a_server_is_on_its_way_to_it Draining.test_a_host_that_an_operator_has_disabled_is_left_alone Draining.test_one_rollout_reboots_every_host'''.split()
 # The promises that only the stories of their own defects test.
 STORIES = {'standbys/long_read_errors_cost_the_last_point.py restarted': 213, 'standbys/uncompared_standby_expires.py': 214,
@@ -45,14 +43,14 @@ def jobs():
     yield 'trials', 'trial-fleet', scaled(180), python(HERE / 'trials/fleet.py', OPTIONS.seed, scaled(180))
     for share in range(3):  # One pass through all its stories takes a quarter of an hour.
         yield 'trials', f'trial-limping-{share + 1}', max(scaled(200), 900), python(HERE / 'trials/limping.py', OPTIONS.seed, scaled(200), f'{share + 1}/3')
-    for trial in 'waves', 'snapshots', 'schedules':
+    for trial in 'waves', 'snapshots':
         yield 'trials', f'trial-{trial}', max(scaled(60), 360), python(HERE / f'trials/{trial}.py', OPTIONS.seed, scaled(60))
     for seed in OPTIONS.seed, OPTIONS.seed + 1:
         yield 'storm', f'storm-{seed}', scaled(150), python(HERE / 'promise_check.py', '--seed', seed, '--seconds', scaled(150), '--keep', OPTIONS.out / f'storm-{seed}')
     for name, stories in LIBVIRT_STORIES.items():
         yield 'libvirt', f'libvirt-{name}', scaled(120), python(HERE / 'machines.py', OPTIONS.seed, scaled(120) * (name != 'replies'), *stories.split())
     for trial in sorted(HERE.glob('trials/[a-z]*.py')):
-        if trial.stem not in ('common', 'fleet', 'limping', 'waves', 'snapshots', 'schedules'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
+        if trial.stem not in ('common', 'fleet', 'limping', 'waves', 'snapshots'): yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
     yield 'stories', 'stories', 600, [PROJECT / 'scripts/defects', '--fixed', '--jobs', '1', *STORIES]
     for mode in 'plain', 'vm':
         yield 'strict', f'strict-{mode}', scaled(50), python(PROJECT / 'lab/defects/durability/power_cut_fuzz.py', OPTIONS.seed, scaled(50), 'strict', mode)

@@ -575,9 +575,6 @@ pub struct CopyReport {
     /// Likewise for the point that the standby has in common with those of its VM's other disks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub common_point_taken_at: Option<u64>,
-    /// Whether the standby could go back to that point, or has.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub rewind: Option<tidewater_ownership::RewindReport>,
     /// For an owner: the sync standby that its guests wait for, or may begin to wait for. It can be
     /// one that the record has retired, because the owner needs a new epoch to stop waiting.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -991,13 +988,6 @@ pub enum HostTask {
         id: SnapshotId,
         /// The owner's copy of each disk.
         owners: Vec<CopyId>,
-    },
-    /// For the standby: like [`HostTask::TakeSnapshot`], at its recovery point. Several take their common point.
-    TakeStandbySnapshot {
-        /// The snapshot.
-        id: SnapshotId,
-        /// The standby of each disk.
-        standbys: Vec<CopyId>,
     },
 }
 

@@ -15,7 +15,6 @@ import { refreshLoad } from "./load.js";
 import { refreshMove, refreshMoves } from "./moves.js";
 import { refreshAlerts, refreshStandbys, refreshStatus } from "./overview.js";
 import { refreshRollouts, refreshTimeline } from "./rollouts.js";
-import { refreshSnapshots } from "./snapshots.js";
 import { refreshVms } from "./vms.js";
 
 const search = document.getElementById("search");
@@ -49,7 +48,6 @@ feed("holder", 10000, refreshHolder);
 feed("status", 1000, refreshStatus);
 feed("host", 2000, refreshHost);
 feed("disk", 1000, refreshDisk);
-feed("snapshots", 2000, refreshSnapshots);
 feed("load", 1000, refreshLoad);
 feed("alerts", 2000, refreshAlerts);
 feed("rollouts", 1000, refreshRollouts);

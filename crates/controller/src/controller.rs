@@ -173,14 +173,6 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    /// One of the leader's own loops.
-    pub(crate) fn named(name: &str) -> Self {
-        Self {
-            name: name.to_owned(),
-            ..Self::default()
-        }
-    }
-
     /// The same caller with no request id, for steps that are harmless to repeat and so need no
     /// stored result.
     pub(crate) fn without_request(&self) -> Self {

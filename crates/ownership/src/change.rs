@@ -310,8 +310,6 @@ pub enum Change {
     Snapshot(crate::SnapshotChange),
     /// Takes the disk back to a snapshot.
     Revert(RevertChange),
-    /// Clears [`crate::DiskRecord::rewind_to`].
-    EndRewind,
 }
 
 impl Change {

@@ -45,12 +45,10 @@ mod provisioning;
 mod record;
 mod refusal;
 mod revert;
-mod rewind;
 mod roll_call;
 mod rules;
 mod runs;
 mod serial;
-mod snapshot_schedule;
 mod snapshots;
 mod tail;
 mod write_session;
@@ -87,14 +85,12 @@ pub use record::{
 };
 pub use refusal::Refusal;
 pub use revert::{DoneRevert, REVERT_ROOM_BYTES, Revert, RevertChange, RevertStage};
-pub use rewind::{PinnedPoint, RewindReport};
 pub use roll_call::{
     Answer, Attendance, Obstacle, RecordMark, ReplicaNotes, RollCall, Settlement, Wait,
 };
 pub use rules::Applied;
 pub use runs::{InvalidRunName, Process, RunId, RunName};
 pub use serial::{with_former_serial, with_own_serial};
-pub use snapshot_schedule::{SnapshotSchedule, Taker, Whereabouts};
 pub use snapshots::{SNAPSHOTS_MAX, Snapshot, SnapshotChange, SnapshotReport, Snapshots};
 pub use tail::TailTrust;
 pub use write_session::{InvalidWriteSession, WriteSession};

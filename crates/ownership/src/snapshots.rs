@@ -18,10 +18,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{CopyId, SnapshotId, SnapshotName};
-use crate::record::{CopyLocation, DiskRecord, Origin, Role, UnixSeconds};
+use crate::record::{DiskRecord, UnixSeconds};
 use crate::refusal::{Refusal, require};
 use crate::roll_call::RecordMark;
-use crate::snapshot_schedule::SnapshotSchedule;
 
 /// The most snapshots that can be taken of one disk.
 pub const SNAPSHOTS_MAX: usize = 256;
@@ -33,7 +32,7 @@ const LISTED_MAX: usize = 2 * SNAPSHOTS_MAX;
 pub struct Snapshot {
     /// Tells this snapshot from others that have had its name. The disks that were taken together share it.
     pub id: SnapshotId,
-    /// The name that an operator or a [schedule](Snapshot::scheduled_on) gave it.
+    /// The name that the operator gave it.
     pub name: SnapshotName,
     /// When it was ordered.
     pub taken_at: UnixSeconds,
@@ -48,10 +47,10 @@ pub struct Snapshot {
 /// What a record says of its disk's snapshots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Snapshots {
-    /// Those that a copy has held durably, oldest first.
+    /// Those that an owner has held durably, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub taken: Vec<Snapshot>,
-    /// Those that a copy has been asked to take. No operator has been told of them.
+    /// Those that the owner has been asked to take. No operator has been told of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pending: Vec<Snapshot>,
     /// The tombstones, oldest first, each with the version of the record that made it.
@@ -74,7 +73,7 @@ pub enum SnapshotChange {
         /// See [`Snapshot::disks`].
         disks: u32,
     },
-    /// Records that the owner holds a pending snapshot durably, or the standby one of [its own](Snapshot::is_standbys).
+    /// Records that the owner holds a pending snapshot durably.
     Confirm {
         /// The snapshot.
         id: SnapshotId,
@@ -91,8 +90,6 @@ pub enum SnapshotChange {
     Prune(RecordMark),
     /// Lists a snapshot that a copy holds, and that this record has [forgotten](DiskRecord::has_forgotten_snapshot).
     Adopt(Snapshot),
-    /// Sets or ends the disk's schedule.
-    Schedule(Option<SnapshotSchedule>),
     /// Adds a copy to [`Snapshots::believed`].
     Believe(CopyId),
 }
@@ -149,9 +146,7 @@ impl SnapshotReport {
             .then_some("it had not received that when it took the disk over");
         let lost = lacking.filter_map(|it| {
             let why = given_up.iter().find(|(id, _)| *id == it.id);
-            let why = why
-                .map(|(_, why)| why.as_str())
-                .or(unreceived.filter(|_| !it.is_standbys()))?;
+            let why = why.map(|(_, why)| why.as_str()).or(unreceived)?;
             Some((it.id, why.to_owned()))
         });
         let forgotten = stored.iter().filter(|it| record.has_forgotten_snapshot(it));
@@ -207,16 +202,6 @@ impl DiskRecord {
     /// Returns the snapshot with this name, if it has been taken.
     pub fn snapshot_named(&self, name: &SnapshotName) -> Option<&Snapshot> {
         self.snapshots.taken.iter().find(|it| it.name == *name)
-    }
-
-    /// Returns the copy of this template from which the disk of `new` is made. A holder that has handed the disk over has passed its
-    /// snapshots on.
-    pub fn lender_to(&self, new: &Self) -> &CopyLocation {
-        let is_holder =
-            |copy| matches!(new.origin, Origin::Template { holder, .. } if holder == Some(copy));
-        let holder =
-            (self.copies()).find(|(at, role)| is_holder(at.copy) && *role != Role::Discarded);
-        holder.map_or(&self.owner, |(at, _)| at)
     }
 
     /// Returns whether a copy may begin to take or to receive this snapshot.
@@ -283,13 +268,9 @@ impl DiskRecord {
                 owner,
                 size_bytes,
             } => {
+                require(self.owner.copy == *owner, Refusal::Copy(*owner))?;
                 let pending = self.snapshots.remove_pending(*id);
                 let mut snapshot = pending.ok_or(Refusal::NoSnapshot)?;
-                let taker = match snapshot.is_standbys() {
-                    true => self.standby.as_ref().map(|it| it.location.copy),
-                    false => Some(self.owner.copy),
-                };
-                require(taker == Some(*owner), Refusal::Copy(*owner))?;
                 // A forgotten one may have been adopted meanwhile.
                 require(
                     self.snapshot_named(&snapshot.name).is_none(),
@@ -308,7 +289,6 @@ impl DiskRecord {
                 deleted.drain(..deleted.len().saturating_sub(LISTED_MAX));
             }
             SnapshotChange::Delete(_) => {}
-            SnapshotChange::Schedule(schedule) => self.snapshot_schedule.clone_from(schedule),
             SnapshotChange::Believe(copy) => {
                 let mut believed = std::mem::take(&mut self.snapshots.believed);
                 believed.retain(|it| it != copy && self.role(*it).is_some());

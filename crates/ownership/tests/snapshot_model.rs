@@ -8,15 +8,14 @@ use std::collections::BTreeSet;
 
 use stateright::{Checker, Model, Property};
 use tidewater_ownership::{
-    Change, CopyId, CopyLocation, DiskId, DiskRecord, Epoch, Mode, Origin, Refusal, SNAPSHOTS_MAX,
-    Snapshot, SnapshotChange, SnapshotId, SnapshotReport, Taker,
+    Change, CopyId, CopyLocation, DiskId, DiskRecord, Epoch, Origin, Refusal, SNAPSHOTS_MAX,
+    Snapshot, SnapshotChange, SnapshotId, SnapshotReport,
 };
 
-const KEPT: &str = "its taker holds each snapshot that was confirmed and not deleted";
+const KEPT: &str = "the owner holds each snapshot that was confirmed and not deleted";
 const STAYS_DELETED: &str = "a deleted snapshot is listed again only if the registry has gone back";
 const FOUND: &str = "at rest, the record lists just what the owner holds, or has yet to confirm";
 const ADOPTED: &str = "a forgotten snapshot is adopted";
-const NO_FALSE_LOSS: &str = "an owner does not miss what its standby has taken";
 const OWNER: usize = 0;
 const STANDBY: usize = 1;
 
@@ -30,8 +29,6 @@ enum Flaw {
 }
 
 struct Disk {
-    /// The copy that takes the snapshots.
-    taker: usize,
     attempts: u64,
     cold_starts: u64,
     flaw: Option<Flaw>,
@@ -80,18 +77,10 @@ fn new_record() -> DiskRecord {
         copy: CopyId(OWNER as u64),
     };
     let name = "db".parse().unwrap();
-    let record = DiskRecord {
+    DiskRecord {
         epoch: Epoch(1),
         ..DiskRecord::new(DiskId::nil(), name, 1 << 20, Origin::Zeroes, owner)
-    };
-    let location = CopyLocation {
-        host: "birch".parse().unwrap(),
-        copy: CopyId(STANDBY as u64),
-    };
-    let mode = Mode::Async;
-    (record.apply(&Change::AddStandby { location, mode }, 0))
-        .unwrap()
-        .record
+    }
 }
 
 fn changed(record: &DiskRecord, change: SnapshotChange) -> Result<DiskRecord, Refusal> {
@@ -106,10 +95,10 @@ fn begin(id: u64, name: &str) -> SnapshotChange {
     }
 }
 
-fn confirm(id: SnapshotId, taker: usize) -> SnapshotChange {
+fn confirm(id: SnapshotId) -> SnapshotChange {
     SnapshotChange::Confirm {
         id,
-        owner: CopyId(taker as u64),
+        owner: CopyId(OWNER as u64),
         size_bytes: 1 << 20,
     }
 }
@@ -148,13 +137,12 @@ impl Model for Disk {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let ([owner, standby], snapshots) = (&state.copies, &state.record.snapshots);
         steps.extend((state.attempts < self.attempts).then_some(Step::Begin));
-        let taker = &state.copies[self.taker];
-        let ordered = taker.record.snapshots.pending.iter();
-        steps.extend((ordered.filter(|it| !taker.holds(it.id)).cloned()).map(Step::Take));
+        let ordered = owner.record.snapshots.pending.iter();
+        steps.extend((ordered.filter(|it| !owner.holds(it.id)).cloned()).map(Step::Take));
         for Snapshot { id, listed, .. } in &snapshots.pending {
             // The request that waits for the owner ends with its controller.
             let is_awaited = listed.generation == state.record.generation;
-            steps.extend((is_awaited && taker.holds(*id)).then_some(Step::Confirm(*id)));
+            steps.extend((is_awaited && owner.holds(*id)).then_some(Step::Confirm(*id)));
             steps.push(Step::Expire(*id));
         }
         steps.extend(snapshots.taken.iter().map(|it| Step::Delete(it.id)));
@@ -179,15 +167,13 @@ impl Model for Disk {
         match step {
             Step::Begin => {
                 state.attempts += 1;
-                let scheduled = Taker::Standby.name(SnapshotId(state.attempts), "0");
-                let name = ["nightly", scheduled.as_str()][self.taker];
-                change = Some(begin(state.attempts, name));
+                change = Some(begin(state.attempts, "nightly"));
             }
-            Step::Take(snapshot) => state.copies[self.taker].held.push(snapshot),
+            Step::Take(snapshot) => state.copies[OWNER].held.push(snapshot),
             Step::Send(snapshot) => state.copies[STANDBY].held.push(snapshot),
             Step::Confirm(id) => {
                 state.confirmed.insert(id);
-                change = Some(confirm(id, self.taker));
+                change = Some(confirm(id));
             }
             Step::Expire(id) => change = Some(SnapshotChange::Expire(id)),
             Step::Delete(id) => {
@@ -242,12 +228,8 @@ impl Model for Disk {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(KEPT, |model: &Self, state: &State| {
-                (state.confirmed.iter()).all(|id| state.copies[model.taker].holds(*id))
-            }),
-            Property::always(NO_FALSE_LOSS, |model: &Self, state: &State| {
-                // An owner may lack one of its own that a restore has brought back.
-                model.taker == OWNER || state.copies[OWNER].report(OWNER).lost.is_empty()
+            Property::always(KEPT, |_, state: &State| {
+                (state.confirmed.iter()).all(|id| state.copies[OWNER].holds(*id))
             }),
             Property::always(STAYS_DELETED, |_, state: &State| {
                 (state.deleted.iter()).all(|id| !state.record.wants_snapshot(*id))
@@ -270,17 +252,7 @@ impl Model for Disk {
 }
 
 fn check(attempts: u64, cold_starts: u64, flaw: Option<Flaw>) -> impl Checker<Disk> {
-    check_with(OWNER, attempts, cold_starts, flaw)
-}
-
-fn check_with(
-    taker: usize,
-    attempts: u64,
-    cold_starts: u64,
-    flaw: Option<Flaw>,
-) -> impl Checker<Disk> {
     let disk = Disk {
-        taker,
         attempts,
         cold_starts,
         flaw,
@@ -301,12 +273,6 @@ fn a_snapshot_goes_only_when_it_is_deleted_and_then_for_good() {
 }
 
 #[test]
-fn the_same_holds_for_a_snapshot_that_the_standby_takes() {
-    check_with(STANDBY, 1, 2, None).assert_properties();
-    check_with(STANDBY, 1, 1, Some(Flaw::AbsenceDeletes)).assert_any_discovery(KEPT);
-}
-
-#[test]
 fn a_copy_that_takes_absence_for_a_deletion_is_caught() {
     check(1, 1, Some(Flaw::AbsenceDeletes)).assert_any_discovery(KEPT);
 }
@@ -317,10 +283,7 @@ fn a_tombstone_that_goes_on_an_old_report_is_caught() {
 }
 
 fn taken(record: &DiskRecord, id: u64, name: &str) -> Result<DiskRecord, Refusal> {
-    changed(
-        &changed(record, begin(id, name))?,
-        confirm(SnapshotId(id), OWNER),
-    )
+    changed(&changed(record, begin(id, name))?, confirm(SnapshotId(id)))
 }
 
 #[test]
@@ -359,7 +322,7 @@ fn a_forgotten_snapshot_takes_no_name_from_a_listed_one() {
 fn a_copy_that_has_lost_the_disk_confirms_no_snapshot() {
     let mut record = changed(&new_record(), begin(1, "nightly")).unwrap();
     record.owner.copy = CopyId(9);
-    assert!(changed(&record, confirm(SnapshotId(1), OWNER)).is_err());
+    assert!(changed(&record, confirm(SnapshotId(1))).is_err());
 }
 
 #[test]

@@ -13,7 +13,7 @@
 //! | --- | --- |
 //! | what is true of one thing | `facts`, `health`, `capacity` |
 //! | what every change keeps to | `changes`, `checks`, `roll_call`, `nova`, `placement` |
-//! | the changes of one subject | `disks`, `hosts`, `standbys`, `snapshots`, `snapshot_schedules`, `moves`, `intents`, `vms`, `failover`, `power_off`, `upgrades` |
+//! | the changes of one subject | `disks`, `hosts`, `standbys`, `snapshots`, `moves`, `intents`, `vms`, `failover`, `power_off`, `upgrades` |
 //! | orders that span subjects | `reconciler`, `schedule`, `rebalance`, `rollout`, `expiry` |
 //! | what others are told | `views`, `orders`, `reminders`, `events`, `monitoring` |
 //!
@@ -52,7 +52,6 @@ pub mod roll_call;
 pub mod rollout;
 pub mod schedule;
 pub mod schedules;
-pub mod snapshot_schedules;
 pub mod snapshots;
 pub mod standbys;
 pub mod upgrades;

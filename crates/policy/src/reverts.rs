@@ -10,14 +10,14 @@ use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{
     Change, CopyLocation, DiskId, DiskRecord, REVERT_ROOM_BYTES, Revert, RevertChange, RevertId,
-    RevertStage, Role, Snapshot,
+    RevertStage, Snapshot,
 };
 
 use crate::changes::random_id;
 use crate::disks::revise_within;
 use crate::facts::guests::has_guest;
 use crate::facts::snapshots::holders;
-use crate::{capacity, checks, snapshot_schedules};
+use crate::{capacity, checks};
 
 /// An order to revert, and its disks.
 pub type Ordered = (RevertId, Vec<DiskId>);
@@ -43,8 +43,7 @@ pub fn order(cluster: &Cluster, request: &NamedSnapshot) -> ApiResult<(RegistryU
             id,
             to: snapshot.id,
         });
-        let changes = Vec::from_iter(snapshot_schedules::call_off(record).chain([order]));
-        update = revise_within(cluster, update, record, &changes, None)?;
+        update = revise_within(cluster, update, record, &[order], None)?;
     }
     Ok((update, (id, disks)))
 }
@@ -60,20 +59,6 @@ fn expect_possible(cluster: &Cluster, record: &DiskRecord, snapshot: &Snapshot) 
         let host = &record.owner.host;
         return refuse(format!(
             "its drive on {host} is full. Make room there, or move the disk first"
-        ));
-    }
-    if snapshot.is_standbys()
-        && let Some(at) =
-            (holders(cluster, record, snapshot.id).next()).filter(|at| **at != record.owner)
-    {
-        let remedy = match record.role(at.copy) {
-            Some(Role::Standby) => format!("Run `tidewater standby promote {disk}` first, or copy"),
-            _ => "Copy".to_owned(),
-        };
-        return refuse(format!(
-            "the snapshot {name} is on {}, and not on its owner. {remedy} it with `tidewater disk create NEW \
-             --from {disk} --snapshot {name}`",
-            at.host
         ));
     }
     // A standby that takes over halfway should be able to finish. One that is down must not keep a VM from its recovery.

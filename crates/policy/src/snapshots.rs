@@ -13,7 +13,7 @@ use tidewater_api::{
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, clock};
 use tidewater_ownership::{
-    Change, DiskId, DiskRecord, HostName, Origin, Snapshot, SnapshotChange, SnapshotId,
+    Change, DiskRecord, HostName, Origin, Snapshot, SnapshotChange, SnapshotId,
 };
 use tidewater_registry::Transaction;
 use tidewater_version::Version;
@@ -25,7 +25,7 @@ use crate::{checks, views};
 /// A snapshot that is still pending after this long is dropped. It is a judgement, which allows for a slow drive.
 pub(crate) const PENDING_SECONDS_MAX: u64 = 300;
 /// How much the records of one VM may say of snapshots. A handover and a failover store them all in one transaction.
-pub(crate) const VM_BYTES_MAX: usize = Transaction::BYTES_MAX / 2;
+const VM_BYTES_MAX: usize = Transaction::BYTES_MAX / 2;
 
 /// The update that lists the snapshot `id` as pending in each of `records`.
 pub fn begin(
@@ -34,7 +34,11 @@ pub fn begin(
     request: &NamedSnapshot,
     id: SnapshotId,
 ) -> ApiResult<RegistryUpdate> {
-    expect_version(cluster)?;
+    if cluster.catalog.cluster_version() < Version::SNAPSHOTS {
+        return Err(ApiError::conflict(
+            "snapshots need `tidewater upgrade finish`",
+        ));
+    }
     expect_room_in(cluster, records[0].vm.as_deref(), None)?;
     let begin = SnapshotChange::Begin {
         id,
@@ -42,40 +46,6 @@ pub fn begin(
         disks: records.len().try_into().unwrap_or(u32::MAX),
     };
     revise_each(cluster, records.iter().map(|it| (it, begin.clone())))
-}
-
-pub(crate) fn expect_version(cluster: &Cluster) -> ApiResult<()> {
-    match cluster.catalog.cluster_version() < Version::SNAPSHOTS {
-        true => Err(ApiError::conflict(
-            "snapshots need `tidewater upgrade finish`",
-        )),
-        false => Ok(()),
-    }
-}
-
-/// Refuses unless what `host` has `taken` is the snapshot `id` of each of `records`.
-pub fn expect_whole(
-    host: &HostName,
-    records: &[DiskRecord],
-    id: SnapshotId,
-    taken: &[Snapshot],
-) -> ApiResult<()> {
-    match taken.len() == records.len() && taken.iter().all(|it| it.id == id) {
-        true => Ok(()),
-        false => Err(ApiError::conflict(format!(
-            "{host} has not taken the snapshot of every disk"
-        ))),
-    }
-}
-
-/// A disk that is being copied from the snapshot `id` of `template`.
-pub(crate) fn clone_of<'a>(
-    cluster: &Cluster<'a>,
-    template: DiskId,
-    id: SnapshotId,
-) -> Option<&'a Versioned<DiskRecord>> {
-    let mut new = (cluster.catalog).records(&cluster.catalog.index.uninitialized);
-    new.find(|it| matches!(it.origin, Origin::Template { disk, snapshot, .. } if (disk, snapshot) == (template, Some(id))))
 }
 
 /// Refuses if the records of `vm` say too much of snapshots. That of a disk which is `joining` it counts too.
@@ -110,7 +80,12 @@ pub fn confirm(
     id: SnapshotId,
     taken: &[Snapshot],
 ) -> ApiResult<RegistryUpdate> {
-    expect_whole(&records[0].owner.host, records, id, taken)?;
+    if taken.len() != records.len() || taken.iter().any(|it| it.id != id) {
+        let host = &records[0].owner.host;
+        return Err(ApiError::conflict(format!(
+            "{host} has not taken the snapshot of every disk"
+        )));
+    }
     let changes = records.iter().zip(taken).map(|(record, taken)| {
         let (owner, size_bytes) = (record.owner.copy, taken.size_bytes);
         (
@@ -155,11 +130,24 @@ pub fn delete(cluster: &Cluster, request: &NamedSnapshot) -> ApiResult<RegistryU
             "there is no snapshot {name}. `tidewater snapshot list` shows those of a disk or a VM"
         )));
     }
-    if let Some(new) = (found.iter()).find_map(|(record, id)| clone_of(cluster, record.id, *id)) {
-        return Err(ApiError::conflict(format!(
-            "{} is being copied from the snapshot {name}. Wait for that to end, or delete that disk",
-            new.name
-        )));
+    for new in cluster
+        .catalog
+        .records(&cluster.catalog.index.uninitialized)
+    {
+        if let Origin::Template {
+            disk,
+            snapshot: Some(id),
+            ..
+        } = new.origin
+            && found
+                .iter()
+                .any(|(record, it)| (record.id, *it) == (disk, id))
+        {
+            return Err(ApiError::conflict(format!(
+                "{} is being copied from the snapshot {name}. Wait for that to end, or delete that disk",
+                new.name
+            )));
+        }
     }
     revise_each(
         cluster,
@@ -187,7 +175,7 @@ fn revise_each<'a>(
 }
 
 /// The change that drops the tombstones on which every copy has acted.
-pub(crate) fn pruning(cluster: &Cluster, record: &DiskRecord) -> Option<SnapshotChange> {
+fn pruning(cluster: &Cluster, record: &DiskRecord) -> Option<SnapshotChange> {
     let (_, oldest) = record.snapshots.deleted.first()?;
     let present = copies(cluster, record).filter(|at| !cluster.is_gone(at));
     let through = present.map(|at| report(cluster, at)?.as_of).min()??;

@@ -210,9 +210,6 @@ pub enum VolumeError {
     /// A standby was offered a change record that it could not go on from.
     #[error("the standby is not at the owner's position")]
     StandbyElsewhere,
-    /// A standby was to take a snapshot while it was being seeded or compared, or lacked the end of a revert.
-    #[error("the standby has no whole recovery point just now")]
-    NoWholePoint,
     /// An earlier process has begun this backup, and may have taken its frozen view.
     #[error("the backup has been begun before")]
     ChangeRecordExists,
@@ -282,7 +279,6 @@ impl VolumeError {
             | Self::FrozenViewWithoutRoom
             | Self::InstantGivenUp
             | Self::StandbyElsewhere
-            | Self::NoWholePoint
             | Self::ChangeRecordExists
             | Self::ValueTooLarge { .. }
             | Self::Encoding(_)

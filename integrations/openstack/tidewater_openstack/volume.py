@@ -1,14 +1,10 @@
-"""Cinder's driver. Each volume is the disk that is named by its id, so a guest sees the usual serial number.
-
-Each snapshot is the snapshot of that disk which is named by its own id.
-"""
+"""Cinder's driver. Each volume is the disk that is named by its id, so a guest sees the usual serial number."""
 
 from __future__ import annotations
 
 import contextlib
 import math
 import os
-import time
 from typing import Any
 from urllib.parse import quote
 
@@ -18,13 +14,11 @@ from cinder.image import image_utils
 from cinder.volume import configuration, driver, volume_utils
 from oslo_concurrency import processutils
 from oslo_config import cfg
-from oslo_log import log
 from oslo_utils import units
 
 from . import PROTOCOL, connections
 from .agreement import Agreement, configuring, detaching, is_marked, settings_of
 from .client import (
-    PATIENCE_SECONDS,
     Client,
     ConflictError,
     Json,
@@ -33,16 +27,11 @@ from .client import (
     UnavailableError,
 )
 
-LOG = log.getLogger(__name__)
 OPTIONS = [
     cfg.ListOpt("tidewater_controllers", default=[], help="The NAME:PORT of each of Tidewater's controllers."),
     cfg.StrOpt("tidewater_tls", default="/etc/cinder/tidewater", help="The directory of a `cinder` certificate."),
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
-
-
-def _naming(snapshot: objects.Snapshot) -> Json:
-    return {"of": {"disk": snapshot.volume_id}, "name": snapshot.id}
 
 
 class Driver(driver.VolumeDriver):
@@ -87,22 +76,18 @@ class Driver(driver.VolumeDriver):
         }
 
     def create_volume(self, volume: objects.Volume) -> None:
-        self._create(volume, {}, 0)
+        self._create(volume, None)
 
     def create_cloned_volume(self, volume: objects.Volume, src_vref: objects.Volume) -> None:
-        self._create(volume, {"from": src_vref.id}, self._client.disk(src_vref.id)["size_bytes"])
+        self._create(volume, src_vref.id)
 
-    def create_volume_from_snapshot(self, volume: objects.Volume, snapshot: objects.Snapshot) -> None:
-        if not (shown := self._find(snapshot)):
-            raise exception.SnapshotNotFound(snapshot_id=snapshot.id)
-        self._create(volume, {"from": snapshot.volume_id, "snapshot": snapshot.id}, shown["disks"][0]["size_bytes"])
-
-    def _create(self, volume: objects.Volume, origin: Json, origin_bytes: int) -> None:
+    def _create(self, volume: objects.Volume, template: str | None) -> None:
         if volume.encryption_key_id or volume.multiattach:
             raise exception.InvalidVolumeType(reason="Tidewater supports neither encryption nor multi-attach")
         settings = settings_of(volume.volume_type_id)
         # A growth that Cinder has seen fail may have happened all the same.
-        request = {"name": volume.id, "size_bytes": max(volume.size * units.Gi, origin_bytes), **origin}
+        size_bytes = max(volume.size * units.Gi, self._client.disk(template)["size_bytes"] if template else 0)
+        request = {"name": volume.id, "size_bytes": size_bytes, "from": template}
         # Cinder tries a creation again after it has failed halfway.
         self.delete_volume(volume)
         self._agreement.unsettle(volume)
@@ -128,41 +113,10 @@ class Driver(driver.VolumeDriver):
         self._client.call("PUT", f"disks/{volume.id}/size", {"size_bytes": new_size * units.Gi})
 
     def create_snapshot(self, snapshot: objects.Snapshot) -> None:
-        self._client.call("POST", "snapshots", _naming(snapshot))
+        raise exception.InvalidSnapshot(reason="Tidewater has no snapshots. Clone the volume instead")
 
     def delete_snapshot(self, snapshot: objects.Snapshot) -> None:
-        try:
-            self._client.call("POST", "snapshots/delete", _naming(snapshot))
-        except NotFoundError:
-            LOG.info("The snapshot %s was never taken, or has been deleted already", snapshot.id)
-        except ConflictError as error:
-            # Cinder calls a busy snapshot available again, which one that was never taken must not become.
-            if self._find(snapshot):
-                LOG.warning("Cannot delete the snapshot %s yet: %s", snapshot.id, error)
-                raise exception.SnapshotIsBusy(snapshot_name=snapshot.id) from error
-            raise
-
-    def _find(self, snapshot: objects.Snapshot) -> Json | None:
-        listed = self._client.call("GET", f"disks/{snapshot.volume_id}/snapshots")
-        return next((it for it in listed if it["name"] == snapshot.id), None)
-
-    def snapshot_revert_use_temp_snapshot(self) -> bool:
-        """An interrupted revert ends by itself. A further snapshot would only need room for all that is overwritten."""
-        return False
-
-    def revert_to_snapshot(self, context: Context, volume: objects.Volume, snapshot: objects.Snapshot) -> None:
-        # A refusal leaves the volume in error, which only an administrator can end. Most pass by themselves, as when a
-        # new standby has yet to receive the snapshot.
-        deadline = time.monotonic() + PATIENCE_SECONDS
-        while True:
-            try:
-                # The answer comes only once the old blocks have been written back.
-                self._client.call("POST", "snapshots/revert", _naming(snapshot), patience=math.inf)
-                return
-            except ConflictError:
-                if time.monotonic() > deadline:
-                    raise
-            time.sleep(1)
+        """Lets Cinder delete its record of a snapshot that was refused."""
 
     def copy_image_to_volume(
         self, context: Context, volume: objects.Volume, image_service: Any, image_id: str, disable_sparse: bool = False

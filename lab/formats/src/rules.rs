@@ -86,18 +86,15 @@ fn violations_within(
     found
 }
 
-/// Whether the variant `new` is `old` with more fields at its end, each of which can be absent.
+/// Whether the variant `new` is `old` with one more field at its end, which can be absent.
 fn extends_variant(old: &str, new: &str) -> bool {
     let added = (old.strip_suffix(')')).and_then(|start| new.strip_prefix(start));
-    let is_optional = |field: &str| {
-        field.split_once(" #[").is_some_and(|(field, attributes)| {
-            field.matches(": ").count() == 1
-                && attributes.starts_with("default, skip_serializing_if")
-                && !attributes.contains(']')
-        })
-    };
-    let fields = added.and_then(|it| it.strip_prefix(", ")?.strip_suffix("])"));
-    fields.is_some_and(|it| it.split("], ").all(is_optional))
+    let field = added.and_then(|it| it.strip_prefix(", ")?.strip_suffix("])")?.split_once(" #["));
+    field.is_some_and(|(field, attributes)| {
+        field.matches(": ").count() == 1
+            && attributes.starts_with("default, skip_serializing_if")
+            && !attributes.contains(']')
+    })
 }
 
 #[cfg(test)]

@@ -81,7 +81,7 @@ def prepare():
     # A hypervisor is listed before Placement has its resources.
     candidates = "allocation_candidates?resources=VCPU:1&required=COMPUTE_NODE"
     until("Placement", lambda: len(placement("GET", candidates)["provider_summaries"]) == len(HOSTS))
-    cinder("PUT", "os-quota-class-sets/default", {"quota_class_set": {"volumes": 100, "snapshots": 100}})
+    cinder("PUT", "os-quota-class-sets/default", {"quota_class_set": {"volumes": 100}})
     if glance("GET", "images?name=guest")["images"]:
         return
     formats = {"disk_format": "raw", "container_format": "bare"}
@@ -138,39 +138,6 @@ class Volume:
 
     def act(self, action, **arguments):
         return cinder("POST", f"volumes/{self.id}/action", {action: arguments})
-
-    def snapshots(self):
-        """The names of those that Tidewater has."""
-        return [it["name"] for it in tidewater("snapshot", "list", self.id)]
-
-    def revert(self, snapshot):
-        self.act("revert", snapshot_id=snapshot.id)
-        self.wait("available")
-        snapshot.wait("available")
-
-    def digest(self):
-        """A hash of all that the volume holds."""
-        uri = f"{self.disk()['attach_uri']}?tls-certificates=/shared/tls/cinder-control"
-        return run("bash", "-o", "pipefail", "-c", f"nbdcopy '{uri}' - | cksum")
-
-
-class Snapshot:
-    def __init__(self, volume, status="available"):
-        self.id = cinder("POST", "snapshots", {"snapshot": {"volume_id": volume.id}})["snapshot"]["id"]
-        if status:
-            self.wait(status)
-
-    def status(self):
-        """It is None once the snapshot has been deleted."""
-        return next((it["status"] for it in cinder("GET", "snapshots")["snapshots"] if it["id"] == self.id), None)
-
-    def wait(self, status):
-        until(f"{self.id} to be {status}", lambda: self.status() not in ("creating", "deleting", "restoring"))
-        assert self.status() == status, self.status()
-
-    def delete(self, status=None):
-        cinder("DELETE", f"snapshots/{self.id}")
-        self.wait(status)
 
 
 class Server:

@@ -15,7 +15,6 @@ import unittest
 import cloud
 from cloud import (
     Server,
-    Snapshot,
     Volume,
     cinder,
     image,
@@ -124,8 +123,7 @@ class Interruptions(unittest.TestCase):
     def await_end(self, volume, fault):
         def has_ended():
             # Cinder itself leaves these states for an administrator if its service dies.
-            is_killed = fault == "killed" and Relay.has_struck
-            abandoned = ("downloading", "extending", "retyping", "reverting") if is_killed else ()
+            abandoned = ("downloading", "extending", "retyping") if fault == "killed" and Relay.has_struck else ()
             return all(it.startswith((*SETTLED, *abandoned, "error")) for it in listed(volume))
 
         until("the operation's end", has_ended)
@@ -165,42 +163,6 @@ class Interruptions(unittest.TestCase):
         template = Volume(volume_type=self.protected)
         self.fail_each_call(lambda: template, lambda it: begin_creation(source_volid=it.id))
         self.check(template)
-
-    def test_creating_from_a_snapshot(self):
-        snapshot = Snapshot(template := Volume(volume_type=self.protected))
-        self.fail_each_call(lambda: template, lambda _: begin_creation(snapshot_id=snapshot.id))
-        snapshot.delete()
-        self.check(template)
-
-    def fail_snapshots_call(self, prepare, operate):
-        """`operate` makes one change, and returns the snapshot. Cinder may call that available only if it exists."""
-        for fault in FAULTS:
-            made = prepare(volume := self.protected_volume())
-            Relay.plan, Relay.has_struck = iter([fault]), False
-            snapshot = operate(volume, made)
-            until("the fault", lambda: Relay.has_struck)
-            self.await_end(volume, fault)
-            # Cinder itself leaves these states for an administrator if its service dies.
-            abandoned = ("restoring", "deleting") if fault == "killed" else ()
-            ended = (None, "available", "error", "error_deleting", *abandoned)
-            until("the operation's end", lambda it=snapshot, ended=ended: it.status() in ended)
-            if snapshot.status() == "available":
-                self.assertEqual(volume.snapshots(), [snapshot.id])
-            elif snapshot.status():
-                cinder("POST", f"snapshots/{snapshot.id}/action", {"os-reset_status": {"status": "error"}})
-            if snapshot.status():
-                snapshot.delete()
-            self.assertEqual(volume.snapshots(), [])
-            self.check(volume)
-
-    def test_taking_a_snapshot(self):
-        self.fail_snapshots_call(lambda _: None, lambda volume, _: Snapshot(volume, status=None))
-
-    def test_deleting_a_snapshot(self):
-        self.fail_snapshots_call(Snapshot, lambda _, it: cinder("DELETE", f"snapshots/{it.id}") or it)
-
-    def test_reverting(self):
-        self.fail_snapshots_call(Snapshot, lambda volume, it: volume.act("revert", snapshot_id=it.id) or it)
 
     def test_growing(self):
         self.fail_each_call(Volume, lambda it: it.act("os-extend", new_size=2))

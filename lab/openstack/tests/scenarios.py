@@ -14,7 +14,6 @@ import cloud
 from cloud import (
     HOSTS,
     Server,
-    Snapshot,
     Volume,
     are_hosts_up,
     cinder,
@@ -68,9 +67,8 @@ class Scenario(unittest.TestCase):
 class Short(Scenario):
     def test_a_guest_with_two_volumes_is_migrated_by_nova_and_by_an_evacuation(self):
         server, _ = self.boot()
-        server.plug(data := Volume(volume_type=volume_type({"tidewater:standby": "sync"})))
+        server.plug(Volume(volume_type=volume_type({"tidewater:standby": "sync"})))
         server.check()
-        snapshot = Snapshot(data)
         server.migrate("birch")
         server.check()
         self.finish(self.drain("birch"))
@@ -78,8 +76,6 @@ class Short(Scenario):
         server.check()
         server.act("reboot", {"type": "HARD"})
         server.check(rebooted=True)
-        self.assertEqual(data.snapshots(), [snapshot.id])
-        until("the snapshot", lambda: server.host() in tidewater("snapshot", "list", data.id)[0]["disks"][0]["hosts"])
 
     def test_a_nova_with_other_private_names_is_refused(self):
         from nova import exception, objects
@@ -215,71 +211,10 @@ class Volumes(Scenario):
         cipher = {"provider": "luks", "cipher": "aes-xts-plain64", "key_size": 256, "control_location": "front-end"}
         cinder("POST", f"types/{kind}/encryption", {"encryption": cipher})
         Volume("error", volume_type=encrypted)
-
-
-class Snapshots(Scenario):
-    def boot_from(self, volume, host):
-        """Returns the last number that the new guest has found. It checks the earlier ones as it overwrites them."""
-        server = Server(volume, host)
-        self.addCleanup(server.delete)
-        server.check()
-        return server.reports["vda"].found
-
-    def test_one_of_a_running_guest_outlasts_a_migration_and_is_cloned_and_reverted_to(self):
-        server = Server(root := Volume(imageRef=image(), volume_type=volume_type({"tidewater:standby": "sync"})))
-        server.check()
-        snapshot = Snapshot(root)
-        instant = range(server.reports["vda"].synced, server.report("vda").synced + 2)
-        self.assertEqual(root.snapshots(), [snapshot.id])
-        server.migrate("birch")
-        server.check()
-        self.assertGreater(server.reports["vda"].synced, instant.stop)
-
-        clone, larger = Volume(snapshot_id=snapshot.id), Volume(snapshot_id=snapshot.id, size=2)
-        server.delete()
-        root.wait("available")
-        self.assertNotEqual(root.digest(), clone.digest())
-        root.revert(snapshot)
-        self.assertEqual(root.digest(), clone.digest())
-        self.assertEqual((root.disk()["standby"]["mode"], root.snapshots()), ("sync", [snapshot.id]))
-        snapshot.delete()
-        self.assertEqual(root.snapshots(), [])
-
-        found = self.boot_from(root, "cedar")
-        self.assertIn(found, instant)
-        self.assertEqual((self.boot_from(larger, "ash"), larger.disk()["size_bytes"]), (found, 2 << 30))
-
-    def test_an_image_of_a_server_that_boots_from_a_volume_is_a_snapshot(self):
-        server, root = self.boot()
-        made = server.order("createImage", {"name": "whole"})["image_id"]
-        (snapshot,) = until("the snapshot", lambda: cinder("GET", "snapshots?status=available")["snapshots"])
-        self.assertEqual(root.snapshots(), [snapshot["id"]])
-        self.assertIn(snapshot["id"], glance("GET", f"images/{made}")["block_device_mapping"])
-        self.assertGreaterEqual(self.boot_from(Volume(imageRef=made), "birch"), server.reports["vda"].synced)
-        server.check()
-
-    def test_a_volume_from_one_has_the_size_from_before_a_growth(self):
-        snapshot = Snapshot(volume := Volume())
-        volume.act("os-extend", new_size=2)
-        volume.wait("available")
-        self.assertEqual(Volume(snapshot_id=snapshot.id).disk()["size_bytes"], 1 << 30)
-
-    def test_one_that_tidewater_lacks_gives_errors_and_can_be_deleted(self):
-        snapshot = Snapshot(volume := Volume(imageRef=image()))
-        tidewater("snapshot", "delete", volume.id, "--name", snapshot.id)
-        Volume("error", snapshot_id=snapshot.id)
-        volume.act("revert", snapshot_id=snapshot.id)
-        volume.wait("error")
-        volume.act("os-reset_status", status="available")
-        snapshot.wait("available")
-        snapshot.delete()
-
-    def test_one_that_cannot_be_taken_is_refused_and_can_be_deleted(self):
-        volume = Volume()
-        with killed(volume.disk()["owner"], "tidewater-agent"):
-            until("the owner to be missed", lambda: not are_hosts_up())
-            Snapshot(volume, "error").delete()
-        self.assertEqual(volume.snapshots(), [])
+        path = "snapshots/" + cinder("POST", "snapshots", {"snapshot": {"volume_id": Volume().id}})["snapshot"]["id"]
+        until("the refusal", lambda: cinder("GET", path)["snapshot"]["status"] == "error")
+        cinder("DELETE", path)
+        until("the deletion", lambda: not cinder("GET", "snapshots")["snapshots"])
 
 
 @contextlib.contextmanager

@@ -44,8 +44,9 @@ vendor_name = Tidewater
 max_microversion = latest
 [volume-feature-enabled]
 extend_attached_volume = true
-# The driver has no backups.
+# The driver has neither of these.
 backup = false
+snapshot = false
 CONFIG
 packages=$(echo /opt/openstack/lib/python3*/site-packages)
 TEMPEST_CONFIG_DIR=$PWD/etc PYTHONWARNINGS=ignore exec stestr --top-dir "$packages" \

@@ -57,5 +57,5 @@ pub use random::{
     explore_owner_rollback, explore_pipelining, explore_preparation, explore_returns,
 };
 pub use seeds::seeds;
-pub use vm::{explore_common_points, explore_standby_snapshots, new_snapshot};
+pub use vm::explore_common_points;
 pub use world::{Mishap, Peer, SavedState, World};

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, Cut, CutId, DiskId, Snapshot, SnapshotId};
-use tidewater_volume::{StandbyGroup, Volume, take_cut};
+use tidewater_ownership::{CopyId, Cut, CutId, DiskId};
+use tidewater_volume::{StandbyGroup, take_cut};
 
 use crate::disk::{BadSector, Fault, IMAGE};
 use crate::drives::Drives;
@@ -40,38 +40,6 @@ struct Vm {
 /// Runs one random history, and returns how many images of the whole VM it has checked while the faults
 /// lasted. The caller seeds `fastrand` first.
 pub fn explore_common_points() -> u64 {
-    explore(|_| {})
-}
-
-/// Runs one in which the standbys also keep some common points as snapshots, and returns how many parts of those it has checked.
-pub fn explore_standby_snapshots() -> u64 {
-    let (mut taken, mut checked) = (BTreeMap::new(), 0);
-    explore(|vm| match fastrand::u8(..20) {
-        0 => taken.extend(vm.take_snapshot()),
-        1 => {
-            checked += taken
-                .iter()
-                .map(|(id, cut)| vm.check_snapshot(*id, *cut))
-                .sum::<u64>()
-        }
-        _ => {}
-    });
-    checked
-}
-
-/// Returns what a record would say of a new snapshot.
-pub fn new_snapshot() -> Snapshot {
-    Snapshot {
-        id: SnapshotId(fastrand::u64(..)),
-        name: "monday".parse().expect("it is a name"),
-        taken_at: Default::default(),
-        size_bytes: 0,
-        disks: 1,
-        listed: Default::default(),
-    }
-}
-
-fn explore(mut after_each_step: impl FnMut(&mut Vm)) -> u64 {
     let mut vm = Vm::new(any(&[2, 2, 3]));
     let shared_step_percent = any(&[10, 30, 60]);
     for _ in 0..STEPS {
@@ -81,7 +49,6 @@ fn explore(mut after_each_step: impl FnMut(&mut Vm)) -> u64 {
             let (world, actions) = &vm.disks[fastrand::usize(..vm.disks.len())];
             take_steps(world, actions, any(&[1, 1, 6]));
         }
-        after_each_step(&mut vm);
         vm.each(World::restart_crashed_hosts);
         vm.expect_common_point_kept();
     }
@@ -206,37 +173,6 @@ impl Vm {
             Some(())
         });
         self.images += u64::from(were_read.iter().all(Option::is_some));
-    }
-
-    /// Has the standbys take a snapshot, and returns it with its cut unless that has failed.
-    fn take_snapshot(&self) -> Option<(SnapshotId, CutId)> {
-        let (snapshot, group) = (new_snapshot(), self.group());
-        let parts = self.each(|world| (Arc::clone(world.volume(STANDBY)), snapshot.clone()));
-        let cut = group.advance().ok()??.id;
-        Volume::take_standby_snapshots(&parts, Some(&group), |_, _| true).ok()?;
-        trace!("  snapshot of cut {cut}");
-        Some((snapshot.id, cut))
-    }
-
-    /// Checks the parts of a snapshot that can be read, in whichever role their copies have by now. Returns how many those are.
-    fn check_snapshot(&self, id: SnapshotId, cut: CutId) -> u64 {
-        let (mut contents, mut count) = (self.cuts[&cut].iter(), 0);
-        self.each(|world| {
-            let expected = contents.next().expect("a cut has each disk");
-            for host in [None, STANDBY].map(|it| world.host(it)) {
-                let view = host.disk.without_faults(|| host.volume.open_snapshot(id));
-                if let Some(found) = view.ok().flatten().and_then(|it| host.read(&it)) {
-                    assert_eq!(
-                        found.len(),
-                        expected.len(),
-                        "a snapshot has its disk's size"
-                    );
-                    expect_equal(&found, expected, "a snapshot equals its common point");
-                    count += 1;
-                }
-            }
-        });
-        count
     }
 
     /// Checks that there is still a common point, and that it has not gone back.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tidewater_ownership::{CopyId, Cut, CutId, DiskId, DurableEpochs, Epoch, Position, Sequence};
 use tidewater_simulation::{BadSector, Disk, Fault, interleaved, new_identity, seeds};
 use tidewater_volume::storage::{Limits, PointKeeper, Reserve, Stake, WithReserve, block_on};
-use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, StandbyGroup, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, StandbyGroup, Volume, WriteOp};
 
 const BLOCKS: u64 = 16;
 const SIZE_BYTES: u64 = BLOCKS * BLOCK_BYTES;
@@ -490,67 +490,5 @@ fn a_standby_keeps_its_points_if_reads_fail_twice_with_a_long_pause() {
         assert!(open().is_err(), "the block was taken for a bad sector");
         disk.make_readable();
         expect_both_points(&open().unwrap());
-    });
-}
-
-#[test]
-fn a_standby_that_goes_back_to_its_cut_equals_that_or_its_last_point_whenever_it_stops() {
-    seeds(0..1000, || {
-        let (disk, mut volume) = standby_with(Limits::default());
-        let random_write = || {
-            let (offset, length) = (fastrand::u64(..BLOCKS * 7) * 512, fastrand::u64(1..9) * 512);
-            match fastrand::bool() {
-                true => WriteOp::Zero { offset, length },
-                false => write(offset, length, 7),
-            }
-        };
-        (0..fastrand::u8(..8)).for_each(|_| volume.replica().apply(random_write()).unwrap());
-        seal(&volume, 3).unwrap();
-        let newest = |volume: &Volume| {
-            let view = volume
-                .replica()
-                .open_frozen_view(u64::MAX)
-                .unwrap()
-                .unwrap();
-            assert_eq!(view.point().position.sequence, Sequence(3));
-            view.read(0..SIZE_BYTES).unwrap()
-        };
-        let at_cut = Vec::from_iter((0..SIZE_BYTES).map(|it| u8::from(it / 4096 < FILLED_BLOCKS)));
-        // A reader would move the pin out of the log.
-        let last = fastrand::bool().then(|| newest(&volume));
-        if fastrand::bool() {
-            volume.replica().begin_catch_up().unwrap();
-            volume.replica().apply(random_write()).unwrap();
-            let (lineage, number, position) = (1, 1, volume.replica().durable_position());
-            let checkpoint = Checkpoint {
-                lineage,
-                number,
-                position,
-            };
-            volume.replica().save(checkpoint).unwrap();
-        }
-        let position = volume.replica().point().unwrap().position;
-        let is_rewound = |volume: &Volume| volume.replica().is_rewound_at(position).unwrap();
-        assert!(!is_rewound(&volume));
-        for _ in 0..2 {
-            let crash = [Fault::Kill, Fault::PowerCut][fastrand::usize(..2)];
-            disk.arm(crash, fastrand::u32(..120));
-            let is_done = volume.replica().rewind_to(CutId(1), || false).is_ok();
-            disk.crash(crash);
-            drop(volume);
-            disk.restart();
-            disk.heal();
-            volume = Arc::new(Volume::open(Arc::new(disk.clone())).unwrap().unwrap());
-            let found = newest(&volume);
-            let has_changed = last.as_ref().is_some_and(|it| *it != found);
-            assert!(is_rewound(&volume) || !(is_done || has_changed));
-            match found == at_cut {
-                true => assert!(volume.replica().checkpoint().is_none() || last == Some(found)),
-                false => assert!(!is_done && last.as_ref().is_none_or(|it| *it == found)),
-            }
-            assert!(check_cut(&volume), "the cut was lost");
-        }
-        volume.replica().rewind_to(CutId(1), || false).unwrap();
-        assert!(newest(&volume) == at_cut);
     });
 }

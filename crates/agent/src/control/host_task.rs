@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_api::agent::{HostTask, ScrubSlice, Verified};
 use tidewater_mirror::VerifyMode;
-use tidewater_ownership::{BackupId, CopyId, DiskId, SnapshotId, Taker};
+use tidewater_ownership::{BackupId, CopyId, DiskId, SnapshotId};
 use tidewater_volume::{CommonPoint, WriteOp, pieces, unblock};
 
 use crate::context::Holder;
@@ -66,12 +66,7 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::GuestStats(disk) => Ok(guest_stats(&host, disk)),
         HostTask::BeginBackup { id, owners } => begin_backup(&host, id, &owners).await,
         HostTask::CheckBackup(copy, id) => check_backup(&host, copy, id).await,
-        HostTask::TakeSnapshot { id, owners } => {
-            take_snapshot(&host, id, &owners, Taker::Owner).await
-        }
-        HostTask::TakeStandbySnapshot { id, standbys } => {
-            take_snapshot(&host, id, &standbys, Taker::Standby).await
-        }
+        HostTask::TakeSnapshot { id, owners } => take_snapshot(&host, id, &owners).await,
         HostTask::CloseBackup(copy, id) => close_backup(&host, copy, id).await,
     };
     if let Some(slot) = host.host_tasks.lock().get_mut(&id) {
@@ -199,13 +194,11 @@ async fn begin_backup(
 async fn take_snapshot(
     host: &Host,
     id: SnapshotId,
-    copies: &[CopyId],
-    taker: Taker,
+    owners: &[CopyId],
 ) -> Result<Verified, HostTaskError> {
-    let copies: Option<Vec<_>> = copies.iter().map(|copy| host.copy(*copy)).collect();
+    let owners: Option<Vec<_>> = owners.iter().map(|copy| host.copy(*copy)).collect();
     Ok(Verified {
-        snapshots: copy::take_snapshot(copies.ok_or(HostTaskError::CopyNotOpen)?, id, taker)
-            .await?,
+        snapshots: copy::take_snapshot(owners.ok_or(HostTaskError::CopyNotOpen)?, id).await?,
         ..Verified::default()
     })
 }

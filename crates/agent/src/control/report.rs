@@ -386,7 +386,6 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             open_id: 0,
             point_taken_at: None,
             common_point_taken_at: None,
-            rewind: None,
             awaited_standby: None,
             no_loss_since: None,
             attachments: Attachments::default(),

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_ownership::{DiskRecord, Mode, PinnedPoint, RewindReport, Role};
+use tidewater_ownership::{DiskRecord, Mode, Role};
 use tidewater_volume::{FrozenView, StandbyGroup, unblock};
 
 use super::handle::LocalCopy;
@@ -11,14 +11,12 @@ use super::handle::LocalCopy;
 impl LocalCopy {
     /// Lets the other standbys of the VM find this copy, if `record` makes it one of them. A copy that no
     /// longer needs a common point releases its pins, whose layers would otherwise keep growing. A provisional
-    /// record may only have forgotten that need, and nothing is written under it. Nor is anything under a copy that has yet to
-    /// win its disk, which a restored registry may ask to go back once more.
+    /// record may only have forgotten that need, and nothing is written under it.
     pub(super) fn reconcile_common_point(&self, record: &DiskRecord) {
         let is_member =
             record.needs_common_point() && record.role(self.id()) == Some(Role::Standby);
         (self.context.common_points).list_standby(&self.volume, is_member);
-        let is_claiming = record.owner.copy == self.id() && !self.has_opened();
-        if !record.needs_common_point() && record.provisional.is_none() && !is_claiming {
+        if !record.needs_common_point() && record.provisional.is_none() {
             self.release_pins();
         }
     }
@@ -61,17 +59,6 @@ impl LocalCopy {
             .standby_group()
             .map_or(Some(oldest), |group| group.common_point())?;
         (cut.disks.contains(&self.volume.identity().disk)).then_some(cut.taken_at)
-    }
-
-    /// Says whether this standby could go back to its VM's common point, or has.
-    pub(super) fn rewind_report(&self) -> Option<RewindReport> {
-        let record = self.record_cache.record()?;
-        if record.rewind_to.is_some() {
-            return self.status.borrow().rewound_to.map(RewindReport::Done);
-        }
-        let cut = self.standby_group()?.common_point()?.id;
-        let position = self.volume.replica().pinned_position(cut)?;
-        Some(RewindReport::Possible(PinnedPoint { cut, position }))
     }
 
     /// Opens this standby for a reader. That is at its VM's common point if it needs one, and otherwise

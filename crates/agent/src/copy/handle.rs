@@ -117,8 +117,6 @@ pub(super) struct CopyStatus {
     pub is_retiring: bool,
     /// The sync standby that guests wait for, or may begin to wait for.
     pub awaited_standby: Option<CopyId>,
-    /// The cut to which this standby has gone back, unless it has taken a stream since.
-    pub rewound_to: Option<tidewater_ownership::CutId>,
 }
 
 /// What a replica has received from its owner's streams.

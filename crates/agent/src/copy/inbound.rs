@@ -59,24 +59,6 @@ impl InboundSlot {
         tokio::spawn(logged.in_current_span());
     }
 
-    /// Runs `work`, which writes to the replica in place of a stream, and must end soon after its token is cancelled. The slot
-    /// must be empty.
-    pub(super) fn start_local<Work: Future<Output = ()> + Send + 'static>(
-        &mut self,
-        work: impl FnOnce(CancellationToken) -> Work,
-    ) {
-        assert!(self.0.is_none(), "a replica has one stream at a time");
-        let stop = CancellationToken::new();
-        let (in_use, ended) = oneshot::channel();
-        self.0 = Some((stop.clone().drop_guard(), ended));
-        let work = work(stop);
-        let held = async move {
-            work.await;
-            drop(in_use);
-        };
-        tokio::spawn(held.in_current_span());
-    }
-
     /// Ends the connection, and waits until it can write and acknowledge nothing more.
     pub(super) async fn end(&mut self) {
         if let Some((stop, ended)) = self.0.take() {

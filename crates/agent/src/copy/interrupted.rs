@@ -323,14 +323,10 @@ async fn lend(
     tail: Option<Tail>,
 ) -> io::Result<()> {
     // The owner would put this image's bytes, which may be older, over flushed ones.
-    let mut point = frozen_view.point();
-    let position = point.position;
-    let is_rewound = move |volume: &Volume| volume.replica().is_rewound_at(position);
-    if copy.volume.replica().has_unproven_point()
-        || (on_blocking_thread(&copy.volume, is_rewound).await).unwrap_or(true)
-    {
+    if copy.volume.replica().has_unproven_point() {
         return send_response(&mut connection, &PeerResponse::NoPoint).await;
     }
+    let mut point = frozen_view.point();
     point.position = tail.as_ref().map_or(point.position, |tail| tail.position);
     let offer = PeerResponse::Fetch {
         point,

@@ -73,8 +73,6 @@ impl LocalCopy {
             .filter(|_| epochs.won == Epoch::UNINITIALIZED);
         let attachments = volume.gate().enforced_attachments();
         let last_frame_at = self.received.borrow().last_frame_at;
-        let is_owner_silent =
-            point.is_some() && last_frame_at.is_none_or(|at| at.elapsed() >= OWNER_SILENT_AFTER);
         report.copies.push(CopyReport {
             disk: identity.disk,
             name: identity.name.clone(),
@@ -112,8 +110,8 @@ impl LocalCopy {
                 && volume.replica().may_be_incomplete(),
             is_retiring: status.is_retiring,
             is_on_probation: self.probation.get().is_some(),
-            is_owner_silent,
-            rewind: is_owner_silent.then(|| self.rewind_report()).flatten(),
+            is_owner_silent: point.is_some()
+                && last_frame_at.is_none_or(|at| at.elapsed() >= OWNER_SILENT_AFTER),
             was_retired_whole: volume.was_retired_whole(),
             forgoes_blocks: volume.image().forgoes_blocks(),
             snapshots: self.snapshot_report(),

@@ -5,15 +5,12 @@
 //! Say that an attempt is deleted while the owner still takes it. Taking and releasing share a lock, and a snapshot is taken only
 //! if the newest record wants it. So either it is never taken, or it is released before that record is reported.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_ownership::{
-    DiskName, DiskRecord, Role, Snapshot, SnapshotId, SnapshotReport, Taker,
-};
+use tidewater_ownership::{DiskName, DiskRecord, Snapshot, SnapshotId, SnapshotReport};
 use tidewater_volume::{FrozenView, Volume, unblock};
 use tokio::time::{sleep, timeout};
 
@@ -29,10 +26,6 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) enum SnapshotError {
     #[error("the owner of {0} is not serving it")]
     NotServing(DiskName),
-    #[error("its copy of {0} is not the standby")]
-    NotStandby(DiskName),
-    #[error("its standbys have no point in common")]
-    NoCommonPoint,
     #[error("the snapshot has been deleted")]
     Deleted,
     #[error("this copy does not hold the snapshot")]
@@ -49,26 +42,25 @@ pub(crate) struct SnapshotKeeper {
     acted_on: Mutex<Option<Arc<DiskRecord>>>,
 }
 
-/// Takes one instant of the disks of `copies`, which have the role of `taker`, and keeps it as their pending snapshot `id`.
+/// Takes one instant of the disks that `owners` serve, and keeps it as their pending snapshot `id`.
 pub(crate) async fn take_snapshot(
-    mut copies: Vec<Arc<LocalCopy>>,
+    mut owners: Vec<Arc<LocalCopy>>,
     id: SnapshotId,
-    taker: Taker,
 ) -> Result<Vec<Snapshot>, SnapshotError> {
-    let order = Vec::from_iter(copies.iter().map(|it| it.id()));
+    let order = Vec::from_iter(owners.iter().map(|it| it.id()));
     // All tasks take the locks in one order.
-    copies.sort_by_key(|it| it.id());
-    copies.dedup_by_key(|it| it.id());
-    for copy in &copies {
-        copy.await_order(id, taker).await?;
+    owners.sort_by_key(|it| it.id());
+    owners.dedup_by_key(|it| it.id());
+    for copy in &owners {
+        copy.await_order(id).await?;
     }
     let mut locks = Vec::new();
-    for copy in &copies {
+    for copy in &owners {
         locks.push(copy.snapshots.changing.lock().await);
     }
     // An agent that has restarted is given the task again.
-    if !copies.iter().all(|it| it.stored_snapshot(id).is_some()) {
-        let parts = copies.iter().map(|copy| {
+    if !owners.iter().all(|it| it.stored_snapshot(id).is_some()) {
+        let parts = owners.iter().map(|copy| {
             let record = copy.record_cache.record().ok_or(SnapshotError::Deleted)?;
             let pending = record.snapshots.pending.iter().find(|it| it.id == id);
             Ok((
@@ -77,45 +69,21 @@ pub(crate) async fn take_snapshot(
             ))
         });
         let parts = parts.collect::<Result<Vec<_>, SnapshotError>>()?;
-        match taker {
-            Taker::Owner => unblock(move || Volume::take_snapshots(&parts)).await?,
-            Taker::Standby => take_on_standbys(&copies, parts).await?,
-        }
+        unblock(move || Volume::take_snapshots(&parts)).await?;
     }
     drop(locks);
-    if taker == Taker::Owner {
-        for copy in &copies {
-            // An owner whose sync standby has replaced it may hold writes that the disk never had.
-            (copy.volume.wait_for_standby(false).await).map_err(io::Error::other)?;
-        }
-        futures_util::future::join_all(copies.iter().map(|it| it.spread_snapshot())).await;
+    for copy in &owners {
+        // An owner whose sync standby has replaced it may hold writes that the disk never had.
+        (copy.volume.wait_for_standby(false).await).map_err(io::Error::other)?;
     }
+    futures_util::future::join_all(owners.iter().map(|it| it.spread_snapshot())).await;
     let stored = |wanted| {
-        copies
+        owners
             .iter()
             .find(|it| it.id() == wanted)?
             .stored_snapshot(id)
     };
     (order.into_iter().map(stored).collect::<Option<_>>()).ok_or(SnapshotError::NotHeld)
-}
-
-async fn take_on_standbys(
-    standbys: &[Arc<LocalCopy>],
-    parts: Vec<(Arc<Volume>, Snapshot)>,
-) -> Result<(), SnapshotError> {
-    let group = match standbys {
-        [first, _, ..] => Some(first.standby_group().ok_or(SnapshotError::NoCommonPoint)?),
-        _ => None,
-    };
-    // No revert is ordered or begun while a snapshot is pending, but a standby may lack the end of the last.
-    let last_reverts = BTreeMap::from_iter(standbys.iter().filter_map(|copy| {
-        let record = copy.record_cache.record()?;
-        Some((record.id, *record.attachments.revert()?))
-    }));
-    let is_whole = move |disk, position| {
-        (last_reverts.get(&disk)).is_none_or(|it| !it.may_be_half_done_at(position))
-    };
-    Ok(unblock(move || Volume::take_standby_snapshots(&parts, group.as_ref(), is_whole)).await?)
 }
 
 /// Releases the snapshots that the copy's record disowns, for as long as the copy is open.
@@ -136,22 +104,21 @@ pub(super) async fn keep_current(copy: &LocalCopy) {
 }
 
 impl LocalCopy {
-    /// Waits until this copy has the role of `taker` under a record that wants the snapshot `id`. That record was made after the
-    /// operator's command began, so an owner that serves has every write that was acknowledged before then.
-    async fn await_order(&self, id: SnapshotId, taker: Taker) -> Result<(), SnapshotError> {
+    /// Waits until this copy serves under a record that wants the snapshot `id`. That record was made after the operator's
+    /// command began, so the copy has every write that was acknowledged before then.
+    async fn await_order(&self, id: SnapshotId) -> Result<(), SnapshotError> {
         let mut records = self.record_cache.subscribe();
         let is_ready = async {
             let listed =
                 records.wait_for(|it| it.as_ref().is_some_and(|it| it.record.wants_snapshot(id)));
-            let role = (listed.await.ok()).and_then(|it| it.as_ref()?.record.role(self.id()));
-            match taker {
-                Taker::Owner => role == Some(Role::Owner) && self.volume.gate().decided().await,
-                Taker::Standby => role == Some(Role::Standby),
-            }
+            let owner = listed
+                .await
+                .ok()
+                .and_then(|it| Some(it.as_ref()?.record.owner.copy));
+            owner == Some(self.id()) && self.volume.gate().decided().await
         };
         match timeout(SERVING_TIMEOUT, is_ready).await {
             Ok(true) => Ok(()),
-            _ if taker == Taker::Standby => Err(SnapshotError::NotStandby(self.disk_name())),
             Ok(false) | Err(_) => Err(SnapshotError::NotServing(self.disk_name())),
         }
     }
@@ -219,13 +186,11 @@ impl LocalCopy {
         let mut lost = volume.lost_snapshots();
         lost.extend(self.received_snapshots.refused.lock().clone());
         let is_owner = record.as_ref().is_some_and(|it| it.owner.copy == self.id());
-        let doubted = volume.doubted_snapshots().into_iter();
         SnapshotReport {
-            damaged: Vec::from_iter(
-                doubted
-                    .filter(|it| is_owner || it.is_standbys())
-                    .map(|it| it.id),
-            ),
+            damaged: match is_owner {
+                true => volume.doubted_snapshots(),
+                false => Vec::new(),
+            },
             is_unread: volume.are_snapshots_unread(),
             ..SnapshotReport::new(record.as_deref(), self.id(), &stored, &lost, bytes)
         }

@@ -3,7 +3,7 @@
 use reqwest::Method;
 
 use super::{Client, ClientResult, segment};
-use crate::operator::{AbandonRevert, BackupSubject, NamedSnapshot, ScheduleSnapshots, Snapshot};
+use crate::operator::{AbandonRevert, BackupSubject, NamedSnapshot, Snapshot};
 
 impl Client {
     /// Takes a snapshot of a disk or a VM, and returns once it is durable.
@@ -25,11 +25,6 @@ impl Client {
     /// Ends the unfinished reverts of a disk or a VM, and leaves the disks as they are.
     pub async fn abandon_revert(&self, request: &AbandonRevert) -> ClientResult<()> {
         (self.send(Method::POST, "/v1/snapshots/revert/abandon", request)).await
-    }
-
-    /// Sets or ends the schedule of a disk or a VM.
-    pub async fn schedule_snapshots(&self, request: &ScheduleSnapshots) -> ClientResult<()> {
-        (self.send(Method::POST, "/v1/snapshots/schedule", request)).await
     }
 
     /// The snapshots of a disk or a VM, oldest first.

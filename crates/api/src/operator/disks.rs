@@ -100,9 +100,6 @@ pub struct Disk {
     /// The snapshot to which the disk is going back. No guest can use it until that has ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reverting_to: Option<String>,
-    /// The schedule by which the disk gets snapshots.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub snapshot_schedule: Option<super::SnapshotSchedule>,
     /// The copy that the disk was made from. It is set only in the response to a recovery.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<RecoveredFrom>,

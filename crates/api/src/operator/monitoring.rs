@@ -127,8 +127,6 @@ pub enum AlertKind {
     BackupOverdue,
     /// A disk's owner or standby lacks one of its snapshots.
     SnapshotLost,
-    /// Some of a host's disks have missed a whole period of their schedules of snapshots.
-    SnapshotOverdue,
 }
 
 impl AlertKind {
@@ -174,7 +172,6 @@ impl AlertKind {
         Self::SecondWriter,
         Self::BackupOverdue,
         Self::SnapshotLost,
-        Self::SnapshotOverdue,
     ];
 }
 

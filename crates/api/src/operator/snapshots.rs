@@ -35,46 +35,6 @@ pub struct AbandonRevert {
     pub of: BackupSubject,
 }
 
-/// Sets or ends a schedule of snapshots.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ScheduleSnapshots {
-    /// The disk or the VM.
-    pub of: BackupSubject,
-    /// The new schedule. Null ends it, and deletes no snapshot.
-    #[serde(deserialize_with = "Option::deserialize")]
-    #[schema(required)]
-    pub times: Option<SnapshotTimes>,
-}
-
-/// What a schedule of snapshots does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct SnapshotTimes {
-    /// The length of a period, each of which gets one snapshot.
-    pub every_seconds: u64,
-    /// For how long each is kept.
-    pub keep_seconds: u64,
-    /// Whether the standby takes and keeps them, and not the owner.
-    #[serde(default)]
-    pub on_standby: bool,
-}
-
-/// A disk's schedule of snapshots.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct SnapshotSchedule {
-    /// The length of a period, each of which gets one snapshot.
-    pub every_seconds: u64,
-    /// For how long each is kept.
-    pub keep_seconds: u64,
-    /// Whether the standby takes and keeps them, and not the owner.
-    pub on_standby: bool,
-    /// The VM whose disks are taken together.
-    pub vm: Option<String>,
-    /// Why the last attempt has failed, if it has.
-    pub error: Option<String>,
-}
-
 /// One instant of one or more disks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Snapshot {

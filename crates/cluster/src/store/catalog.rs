@@ -103,8 +103,6 @@ pub struct Index {
     pub rehoming: OrdSet<DiskId>,
     /// Disks with a replica on a host that still has a former owner.
     pub reusing: OrdSet<DiskId>,
-    /// Disks with a schedule of snapshots.
-    pub snapshot_schedules: OrdSet<DiskId>,
     /// Disks with a retired copy that is to expire, and is not discarded yet.
     pub retaining: OrdSet<DiskId>,
     /// Disks, deleted ones included, with a copy that only an operator may discard.
@@ -112,8 +110,6 @@ pub struct Index {
     /// Disks whose records are provisional, or whose owners have been written off. A deleted record that is
     /// provisional is among them, because its owner's copy is not released until a roll call has confirmed it.
     pub ownerless: OrdSet<DiskId>,
-    /// Disks that are going back to their VM's common point.
-    pub rewinding: OrdSet<DiskId>,
     /// Each host's last arrival, the oldest first.
     pub arrivals: OrdSet<(u64, HostName)>,
     /// The hosts that have arrived, and are not registered.
@@ -615,10 +611,6 @@ impl Index {
             (&mut self.renamed, !record.deleted && is_renamed(record)),
             (&mut self.protected, record.standby.is_some()),
             (&mut self.live, !record.deleted),
-            (
-                &mut self.snapshot_schedules,
-                record.snapshot_schedule.is_some(),
-            ),
             (&mut self.excused, record.has_excused_standby()),
             (&mut self.in_units, !record.protected_with.is_empty()),
             (
@@ -641,7 +633,6 @@ impl Index {
                 &mut self.ownerless,
                 record.provisional.is_some() || (!record.deleted && record.is_written_off()),
             ),
-            (&mut self.rewinding, record.rewind_to.is_some()),
             (&mut self.keeping, record.kept_copies().next().is_some()),
         ];
         for (set, belongs) in sets {

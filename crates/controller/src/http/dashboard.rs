@@ -37,7 +37,6 @@ const FILES: &[(&str, &str)] = files![
     "moves.js",
     "overview.js",
     "rollouts.js",
-    "snapshots.js",
     "style.css",
     "vms.js",
     "vendor/uPlot.LICENSE",

@@ -42,7 +42,6 @@ mod top;
 mod upgrades;
 mod vms;
 
-pub(crate) use self::disks::instants;
 use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;

@@ -8,8 +8,8 @@ use axum::http::Method;
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    AddStandby, AttachOptions, BackupSubject, CreateDisk, DeleteOptions, DetachOptions,
-    DiskHandover, Handover, LimitDisk, NamedSnapshot, ResizeDisk, SetVm,
+    AddStandby, AttachOptions, CreateDisk, DeleteOptions, DetachOptions, DiskHandover, Handover,
+    LimitDisk, ResizeDisk, SetVm,
 };
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
@@ -29,14 +29,12 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &[&str]) -> 
     match (method.as_str(), path) {
         ("GET", ["healthz"] | ["v1", "whoami"] | ["v1", "registry", "mark"]) => true,
         ("GET", ["v1", "hosts"] | ["v1", "hosts", _]) | ("POST", ["v1", "disks"]) => is_cinder,
-        ("POST", ["v1", "snapshots"] | ["v1", "snapshots", "delete" | "revert"]) => is_cinder,
         ("POST", ["v1", "handovers"]) => !is_cinder,
         (method, ["v1", "disks", disk, rest @ ..]) if is_volume_name(disk) => {
             match (method, rest) {
                 ("GET", []) | ("DELETE", ["attachments", _]) => true,
                 ("PUT", ["attachments", host]) => is_cinder || *host == name,
-                ("GET", ["snapshots"])
-                | ("DELETE", [] | ["standby"])
+                ("DELETE", [] | ["standby"])
                 | ("PUT", ["size" | "vm" | "standby"])
                 | ("POST", ["limits" | "standby"] | ["standby", "promote"]) => is_cinder,
                 _ => false,
@@ -154,13 +152,6 @@ pub(super) fn authorize(
                      to: _,
                  }| expect_volume(disk),
             )
-        }
-        ("POST", ["snapshots"] | ["snapshots", "delete" | "revert"]) => {
-            let NamedSnapshot { of, name: _ } = json(body)?;
-            match of {
-                BackupSubject::Disk(disk) => expect_volume(&disk),
-                BackupSubject::Vm(vm) => refuse(format!("use the snapshots of the VM {vm:?}")),
-            }
         }
         ("PUT", ["disks", _, "vm"]) => json(body).and_then(|SetVm { vm }| expect_server(vm)),
         ("DELETE", ["disks", _]) => query(parts).map(|DeleteOptions { force: _ }| ()),

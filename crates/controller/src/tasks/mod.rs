@@ -24,7 +24,6 @@ mod registering;
 mod registry_watch;
 mod roll_calls;
 mod scrubbing;
-mod snapshotting;
 mod stalls;
 
 pub(crate) use self::election::await_resignation;
@@ -53,8 +52,6 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
         others.spawn(async move { planning::run(&it).await });
         let it = controller.clone();
         others.spawn(async move { questions::keep_asking(&it).await });
-        let it = controller.clone();
-        others.spawn(async move { snapshotting::run(&it).await });
         others.spawn(keep_house(controller.clone()));
         tokio::join!(
             others.join_all(),

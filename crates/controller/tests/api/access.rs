@@ -106,9 +106,6 @@ async fn cinder_reaches_only_volumes_and_nova_only_those_that_its_host_holds() {
     patiently(cluster.create(volume, "ash")).await;
     let handover = r#"{"disks": [{"disk": "VOLUME", "to": 2}]}"#;
     let report = r#"{"hosts": {}, "ended": {}}"#;
-    let of_volume = r#"{"of": {"disk": "VOLUME"}, "name": "old"}"#;
-    let of_disk = r#"{"of": {"disk": "db"}, "name": "old"}"#;
-    let of_vm = r#"{"of": {"vm": "VOLUME"}, "name": "old"}"#;
     for (role, request, body, expected) in [
         (Role::Cinder, "GET disks/VOLUME", "", 200),
         (Role::Cinder, "GET hosts", "", 200),
@@ -130,16 +127,6 @@ async fn cinder_reaches_only_volumes_and_nova_only_those_that_its_host_holds() {
             r#"{"name": "VOLUME", "from": "db"}"#,
             403,
         ),
-        (Role::Cinder, "POST snapshots", of_volume, 200),
-        (Role::Cinder, "POST snapshots", of_disk, 403),
-        (Role::Cinder, "POST snapshots", of_vm, 403),
-        (Role::Cinder, "GET disks/VOLUME/snapshots", "", 200),
-        (Role::Cinder, "GET disks/db/snapshots", "", 403),
-        (Role::Cinder, "POST snapshots/revert", of_disk, 403),
-        (Role::Cinder, "POST snapshots/revert", of_vm, 403),
-        (Role::Cinder, "POST snapshots/delete", of_disk, 403),
-        (Role::Nova, "POST snapshots/delete", of_volume, 403),
-        (Role::Cinder, "POST snapshots/delete", of_volume, 200),
         (Role::Cinder, "POST handovers", handover, 403),
         (Role::Nova, "GET disks/VOLUME", "", 200),
         (Role::Nova, "DELETE disks/VOLUME", "", 403),

@@ -286,9 +286,6 @@ impl State {
                     Role::Owner => (orders.host_tasks.iter()).any(
                         |(_, task)| matches!(task, HostTask::TakeSnapshot { id, .. } if *id == it.id),
                     ),
-                    Role::Standby if it.is_standbys() => (orders.host_tasks.iter()).any(
-                        |(_, task)| matches!(task, HostTask::TakeStandbySnapshot { id, .. } if *id == it.id),
-                    ),
                     Role::Standby | Role::Incoming => !self.misses_snapshots,
                     Role::Retired | Role::Discarded => false,
                 }
@@ -448,11 +445,7 @@ impl State {
                 bytes_different: 0,
             });
         let snapshots = match task {
-            HostTask::TakeSnapshot { id, owners }
-            | HostTask::TakeStandbySnapshot {
-                id,
-                standbys: owners,
-            } => (owners.iter())
+            HostTask::TakeSnapshot { id, owners } => (owners.iter())
                 .filter_map(|copy| {
                     self.snapshots
                         .get(copy)?
@@ -671,7 +664,6 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         kept: None,
         provisioning: Default::default(),
         common_point_taken_at: None,
-        rewind: None,
         awaited_standby: None,
         point_taken_at: (role == Role::Standby)
             .then(|| jiff::Timestamp::now().as_millisecond().unsigned_abs()),

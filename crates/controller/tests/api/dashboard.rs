@@ -7,7 +7,6 @@ use tidewater_transport::Security;
 
 use crate::browser::Browser;
 use crate::cluster::{Cluster, Kind, name, patiently, until};
-use crate::snapshots;
 
 async fn watch(cluster: &Cluster) -> Browser {
     let mut browser = Browser::start().await;
@@ -240,70 +239,6 @@ async fn vms_hosts_and_disks_have_pages_that_say_which_guest_may_write() {
             browser.see(&format!("#{page}"), wanted).await;
             browser.screenshot(page).await;
         }
-        assert_eq!(browser.complaints().await, json!([]));
-    })
-    .await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_disks_page_follows_its_snapshots_and_their_holders() {
-    patiently(async {
-        let cluster = Cluster::start(Kind::Embedded).await;
-        for disk in ["db", "logs"] {
-            cluster.create_for(Some("shop"), disk, "ash").await;
-        }
-        cluster.protect("db", Some("birch"), false).await;
-        let browser = watch(&cluster).await;
-        browser.click("#disks a[href$='open=db']").await;
-        browser.see("#snapshots", "snapshot create db").await;
-
-        let of_vm = NamedSnapshot {
-            of: BackupSubject::Vm("shop".to_owned()),
-            name: name("monday"),
-        };
-        let (client, tuesday) = (&cluster.client, snapshots::of("db", "tuesday"));
-        client.create_snapshot(&of_vm).await.unwrap();
-        let foreign = snapshots::of("logs", "foreign");
-        client.create_snapshot(&foreign).await.unwrap();
-        let taken = client.create_snapshot(&tuesday).await.unwrap();
-        let newest = "#snapshots tbody tr:first-child";
-        let oldest = "#snapshots tbody tr:nth-child(2):last-child";
-        for wanted in [
-            "tuesday",
-            "ash, birch",
-            taken.disks[0].uri.as_ref().unwrap(),
-        ] {
-            browser.see(newest, wanted).await;
-        }
-        browser.see(oldest, "monday").await;
-        browser.see(oldest, "with 1 other disk").await;
-
-        // A scripted agent stores no revert, so this one is never answered.
-        tokio::select! {
-            answer = client.revert_to_snapshot(&of_vm) => panic!("{answer:?}"),
-            _ = browser.see(oldest, "being reverted to") => {}
-        }
-        browser.see("#disk h2", "reverting").await;
-        browser.screenshot("snapshots").await;
-
-        client.delete_snapshot(&tuesday).await.unwrap();
-        let only = "#snapshots tbody tr:only-child";
-        browser.see(only, "monday").await;
-        snapshots::lose_snapshots(&cluster, "ash");
-        browser.see(only, "not on the owner").await;
-
-        let times = Some(SnapshotTimes {
-            every_seconds: 3 * 86_400,
-            keep_seconds: 30 * 86_400,
-            on_standby: false,
-        });
-        let schedule = ScheduleSnapshots {
-            of: of_vm.of,
-            times,
-        };
-        client.schedule_snapshots(&schedule).await.unwrap();
-        let described = "one of shop every 3 days, kept for 30 days";
-        browser.see("#snapshots h2", described).await;
         assert_eq!(browser.complaints().await, json!([]));
     })
     .await;

@@ -61,7 +61,6 @@ mod roles;
 mod rollouts;
 mod room;
 mod slow_machines;
-mod snapshot_schedules;
 mod snapshots;
 mod standbys;
 mod survivors;

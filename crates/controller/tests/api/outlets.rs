@@ -141,10 +141,6 @@ async fn prepare(cluster: &mut Cluster) {
         name: name("monday"),
     };
     cluster.client.create_snapshot(&snapshot).await.unwrap();
-    // It has no standby to take any.
-    let key = format!("disk/{}", cluster.create("overdue", "aspen").await.id);
-    let schedule = json!({"every_seconds": 60, "keep_seconds": 60, "taker": "standby", "since": 0});
-    crate::upgrades::edit_entry(cluster, &key, |it| it["snapshot_schedule"] = schedule).await;
     cluster.create("stuck", "ash").await;
     cluster.agents["beech"].state.lock().declines = true;
     cluster

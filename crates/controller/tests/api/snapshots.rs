@@ -30,7 +30,7 @@ on_both_registries! {
     a_snapshot_that_only_a_forgotten_standby_holds_is_listed_again,
 }
 
-pub(crate) fn of(disk: &str, snapshot: &str) -> NamedSnapshot {
+fn of(disk: &str, snapshot: &str) -> NamedSnapshot {
     NamedSnapshot {
         of: BackupSubject::Disk(name(disk)),
         name: name(snapshot),
@@ -63,7 +63,7 @@ async fn until_holding(cluster: &Cluster, host: &str, count: usize) {
 }
 
 /// Has the copies on `host` lose their snapshots, as a full drive makes them.
-pub(crate) fn lose_snapshots(cluster: &Cluster, host: &str) {
+fn lose_snapshots(cluster: &Cluster, host: &str) {
     let mut state = cluster.agents[host].state.lock();
     state.snapshots.clear();
     for record in state.orders.records.clone() {
@@ -301,7 +301,7 @@ async fn a_namesake_has_none_of_a_deleted_disks_snapshots(mut cluster: Cluster) 
     );
 }
 
-pub(crate) fn clone_of(disk: &str, snapshot: &str) -> CreateDisk {
+fn clone_of(disk: &str, snapshot: &str) -> CreateDisk {
     CreateDisk {
         name: name("clone"),
         size_bytes: None,

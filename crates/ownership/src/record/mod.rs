@@ -106,9 +106,6 @@ pub struct DiskRecord {
     /// The disk's snapshots.
     #[serde(default, skip_serializing_if = "Snapshots::is_empty")]
     pub snapshots: Snapshots,
-    /// The schedule by which it gets further ones.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub snapshot_schedule: Option<crate::SnapshotSchedule>,
     /// The disk's tombstone. The record stays until every host has deleted and released its copy.
     pub deleted: bool,
     /// Whether the disk was deleted while its record was provisional, and so may have lacked some of its copies.
@@ -155,9 +152,6 @@ pub struct DiskRecord {
     /// The size from before a growth, until the holder's host has said that its guest knows of that growth.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub told_size_bytes: Option<u64>,
-    /// The common point to which the owner, a former standby, must go back. No epoch can be claimed until this is cleared.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub rewind_to: Option<CutId>,
 }
 
 /// The data that a disk's first copy starts with.
@@ -194,9 +188,6 @@ pub enum Origin {
         /// The snapshot to copy, if the instant is not to be the present.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         snapshot: Option<crate::SnapshotId>,
-        /// The copy from which that is read, if the owner did not have it.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        holder: Option<CopyId>,
     },
     /// The data comes from a standby of another disk, at a common point of that disk's VM.
     CommonPoint {
@@ -303,7 +294,6 @@ impl DiskRecord {
             provisioning: Provisioning::Thin,
             backups: Vec::new(),
             snapshots: Snapshots::default(),
-            snapshot_schedule: None,
             deleted: false,
             was_deleted_in_doubt: false,
             known_owner: None,
@@ -317,7 +307,6 @@ impl DiskRecord {
             reliance: Reliance::default(),
             overruled_standby: None,
             told_size_bytes: None,
-            rewind_to: None,
         }
     }
 

@@ -207,11 +207,6 @@ pub enum Obstacle {
     /// The registry has gone back to before the disk's deletion.
     #[error("{0} was told that the disk had been deleted, and the registry has forgotten that")]
     Deleted(HostName),
-    /// The registry has gone back to before a protected VM was started from its standbys.
-    #[error(
-        "its VM was being started from the standbys on {0}, and the registry has forgotten that. All the VM's disks must start from one host"
-    )]
-    Started(HostName),
 }
 
 impl std::fmt::Debug for RollCall<'_> {

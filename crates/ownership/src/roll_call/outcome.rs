@@ -173,10 +173,6 @@ impl DiskRecord {
     fn start(&self, next: &mut Self, owner: &Answer, is_overruled: bool, call: &RollCall) {
         let epoch = self.epoch_of(owner).max(self.epoch);
         let is_new_owner = owner.location != self.owner;
-        // A copy that has won the disk may have a guest's writes, which no restored record may undo.
-        if is_new_owner || owner.has_owned() {
-            next.end_rewind();
-        }
         if self.is_in_doubt(call) {
             next.gaps
                 .adopt(&owner.notes.gaps, epoch.max(owner.position.epoch));

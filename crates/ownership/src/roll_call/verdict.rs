@@ -16,8 +16,8 @@ pub(super) struct Verdict<'a> {
 impl DiskRecord {
     /// Returns the verdict of `call`, or the hosts that it still needs.
     pub(super) fn verdict<'a>(&self, call: &RollCall<'a>) -> Result<Verdict<'a>, Wait> {
-        let forgotten = (self.forgotten_deletion(call)).or_else(|| self.forgotten_start(call));
-        if let Some(owner) = self.certain_owner(call).filter(|_| forgotten.is_none()) {
+        let deletion = self.forgotten_deletion(call);
+        if let Some(owner) = self.certain_owner(call).filter(|_| deletion.is_none()) {
             return Ok(Verdict {
                 owner: Ok(owner),
                 is_overruled: false,
@@ -31,7 +31,7 @@ impl DiskRecord {
             (None, None) => Err(Obstacle::OwnerLost),
         };
         Ok(Verdict {
-            owner: forgotten.map_or(owner, Err),
+            owner: deletion.map_or(owner, Err),
             is_overruled,
         })
     }
@@ -42,21 +42,6 @@ impl DiskRecord {
         let (witness, generation) = call.deletion?;
         let is_lost = self.is_in_doubt(call) && generation >= self.mark().generation;
         (is_lost && !self.candidates(call).is_empty()).then(|| Obstacle::Deleted(witness.clone()))
-    }
-
-    /// Returns the obstacle of a protected VM's start from its standbys, if this record has lost that. The VM's other disks may be
-    /// served from those already. If the old owner's gate is open, no wait would close it.
-    fn forgotten_start(&self, call: &RollCall) -> Option<Obstacle> {
-        (self.is_in_doubt(call) && self.needs_common_point()).then_some(())?;
-        let owner = self.likeliest_owner(call).filter(|it| !it.is_serving)?;
-        let was_started = |other: &&Answer| {
-            other.location != owner.location
-                && other.is_live()
-                && !other.has_owned()
-                && (other.notes.gaps).has_overruled_since(self.epoch_of(owner).next())
-        };
-        let started = self.copies_in_use(call).find(was_started)?;
-        Some(Obstacle::Started(started.location.host.clone()))
     }
 
     /// Returns whether the owner has gone back to before it had the whole disk, and no other copy

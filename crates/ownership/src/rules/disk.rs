@@ -30,7 +30,6 @@ impl DiskRecord {
         self.protected_with.clear();
         self.backups.clear();
         self.snapshots = crate::Snapshots::default();
-        self.snapshot_schedule = None;
         self.deleted = true;
         self.was_deleted_in_doubt = self.provisional.is_some();
         ended

@@ -17,7 +17,6 @@ impl DiskRecord {
         size_bytes: u64,
     ) -> Result<(), Refusal> {
         require(self.owner.copy == copy, Refusal::Copy(copy))?;
-        require(self.rewind_to.is_none(), Refusal::Reverting)?;
         if self.epoch == Epoch::UNINITIALIZED {
             self.size_bytes = size_bytes;
         }

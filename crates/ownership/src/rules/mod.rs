@@ -159,7 +159,6 @@ impl DiskRecord {
             Change::Backup(change) => self.change_backups(change)?,
             Change::Snapshot(change) => self.change_snapshots(change, now)?,
             Change::Revert(change) => self.change_revert(change)?,
-            Change::EndRewind => self.end_rewind(),
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,
             Change::NoteToldSize { host, size_bytes } => self.note_told_size(host, *size_bytes)?,
             Change::SetVm(vm) => {

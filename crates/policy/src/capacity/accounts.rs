@@ -306,7 +306,7 @@ fn first_bytes(cluster: &Cluster, record: &DiskRecord) -> u64 {
             host: record.owner.host.clone(),
             copy: from,
         }),
-        _ => template.map(|it| it.lender_to(record).clone()),
+        _ => template.map(|it| it.owner.clone()),
     };
     // A snapshot may have data that the image has since lost.
     let is_of_snapshot = matches!(

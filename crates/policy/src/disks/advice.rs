@@ -106,11 +106,6 @@ pub(crate) fn way(cluster: &Cluster, record: &DiskRecord, surviving: &SurvivingC
 /// VM is served or has a standby in sync, because they all have their last writes then.
 pub fn why_start_tears(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> Option<String> {
     let vm = record.vm.as_deref().unwrap_or("its VM");
-    if let Some(started) = started_on(cluster, record).filter(|it| *it != host) {
-        return Some(format!(
-            "other disks of {vm} have been started from an earlier point on {started}, which the copy on {host} does not fit"
-        ));
-    }
     let known = (record.standby_locations()).filter(|_| record.needs_common_point());
     let mut holders = known.chain(units::forgotten_holders(cluster, record));
     let tears = holders.any(|at| at.host == *host && *at != record.owner)
@@ -121,27 +116,6 @@ pub fn why_start_tears(cluster: &Cluster, record: &DiskRecord, host: &HostName) 
              {vm}, and {vm} would lose any common point"
         )
     })
-}
-
-/// The host on which another disk of the record's VM has been started, by an accepted loss that the registry has forgotten. This
-/// disk's standby there was to be started too, and had gone back to the same instant by then.
-pub(super) fn started_on<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> Option<&'a HostName> {
-    let has_noted_start = |copy: &CopyReport| {
-        copy.notes
-            .gaps
-            .has_overruled_since(record.epoch.max(copy.durable.epoch).next())
-    };
-    let has_won = |copy: &CopyReport| copy.epochs.won > Epoch::UNINITIALIZED;
-    let (standby, _) = reported_copies(cluster, record.id)
-        .filter(|_| record.provisional.is_some())
-        .find(|(_, it)| {
-            it.common_point_taken_at.is_some() && has_noted_start(it) && !has_won(it)
-        })?;
-    let siblings = record.vm.iter().flat_map(|vm| cluster.catalog.of_vm(vm));
-    let mut copies = siblings.flat_map(|it| reported_copies(cluster, it.id));
-    copies
-        .any(|(at, it)| at.host == standby.host && has_won(it) && it.state != CopyState::Stale)
-        .then_some(&standby.host)
 }
 
 /// Whether the disk has a standby in sync, and each other disk of its VM has one or is served.
@@ -156,7 +130,6 @@ fn has_last_writes(cluster: &Cluster, record: &DiskRecord) -> bool {
 pub fn start_command(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> String {
     let start = format!("tidewater disk force-start {} --use {host}", record.name);
     match why_start_tears(cluster, record, host) {
-        Some(_) if started_on(cluster, record) == Some(host) => start + " --own-point",
         Some(_) => units::vm_recovery_command(cluster, record).unwrap_or(start + " --own-point"),
         None => start,
     }

@@ -45,10 +45,7 @@ pub fn new_disk(
     let data_bytes = match is_thick {
         true => size_bytes,
         false => template.map_or(upload_bytes.unwrap_or(0), |it| match snapshot {
-            Some(snapshot) => {
-                let holder = holders(cluster, it, snapshot.id).next();
-                (cluster.bytes_of_data(holder.unwrap_or(&it.owner))).min(snapshot.size_bytes)
-            }
+            Some(snapshot) => cluster.bytes_of_data(&it.owner).min(snapshot.size_bytes),
             None => cluster.allocated_bytes(&it.owner),
         }),
     };
@@ -119,17 +116,17 @@ fn copy_of(
     size_bytes: u64,
 ) -> ApiResult<Origin> {
     let bytes = snapshot.map_or(template.size_bytes, |it| it.size_bytes);
-    let holder = snapshot.and_then(|it| holders(cluster, template, it.id).next());
+    let lacks = |it: &&Snapshot| !holders(cluster, template, it.id).any(|at| *at == template.owner);
     let (name, owner) = (&template.name, &template.owner.host);
     let refuse = |why: String| Err(ApiError::conflict(format!("cannot copy {name}: {why}")));
     expect_settled(cluster, template)?;
     if template.epoch == Epoch::UNINITIALIZED {
         refuse("it is still being created".to_owned())
-    } else if holder.is_none() && !cluster.is_up(owner) {
+    } else if !cluster.is_up(owner) {
         refuse(format!("its owner, {owner}, is down"))
-    } else if let Some(lacked) = snapshot.filter(|_| holder.is_none()) {
+    } else if let Some(lacked) = snapshot.filter(lacks) {
         refuse(format!(
-            "no host that is up holds the snapshot {}",
+            "its owner, {owner}, lacks the snapshot {}. `tidewater snapshot list {name}` gives its export on any other host",
             lacked.name
         ))
     } else if size_bytes < bytes {
@@ -141,7 +138,6 @@ fn copy_of(
             disk: template.id,
             name: name.clone(),
             snapshot: snapshot.map(|it| it.id),
-            holder: (holder.filter(|at| **at != template.owner)).map(|at| at.copy),
         })
     }
 }

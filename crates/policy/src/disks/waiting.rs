@@ -10,7 +10,7 @@ use tidewater_ownership::{
     Wait,
 };
 
-use super::advice::{start_command, started_on, way_to_newer_copy, why_start_tears};
+use super::advice::{start_command, way_to_newer_copy, why_start_tears};
 use crate::checks::names;
 use crate::facts::proofs;
 use crate::reverts::may_be_half_reverted;
@@ -136,13 +136,7 @@ pub(crate) fn waiting(
                     " (a copy that cannot serve may be newer, so consider a new disk {way})"
                 );
             }
-            let started = started_on(cluster, record);
-            let beside_the_others = genuine.iter().find(|it| Some(&it.host) == started);
-            match beside_the_others.or(genuine.first().filter(|_| passed_over.is_empty())) {
-                Some(CopyLocation { host, .. }) if beside_the_others.is_some() => {
-                    reason += &format!(" (other disks of it are served on {host} already)");
-                    start_command(cluster, record, host)
-                }
+            match genuine.first().filter(|_| passed_over.is_empty()) {
                 Some(CopyLocation { host, .. }) => {
                     reason.extend(
                         why_start_tears(cluster, record, host).map(|why| format!(" ({why})")),

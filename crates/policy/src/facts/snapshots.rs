@@ -7,7 +7,7 @@
 
 use tidewater_cluster::{Cluster, may_hold_data};
 use tidewater_ownership::{
-    CopyLocation, DiskRecord, Retired, Role, Snapshot, SnapshotId, SnapshotReport, Whereabouts,
+    CopyLocation, DiskRecord, Retired, Role, Snapshot, SnapshotId, SnapshotReport,
 };
 
 use super::{proofs, units};
@@ -73,31 +73,6 @@ pub fn holders<'a>(
     id: SnapshotId,
 ) -> impl Iterator<Item = &'a CopyLocation> {
     copies(cluster, record).filter(move |at| holds(cluster, record, at, id))
-}
-
-/// Says for any of the disk's snapshots whether it can be read. The reports are looked up only once.
-pub(crate) fn whereabouts<'a>(
-    cluster: &'a Cluster,
-    record: &'a DiskRecord,
-) -> impl Fn(&Snapshot) -> Whereabouts + 'a {
-    // The removal of a host is an operator's word that its copies are gone.
-    let present = copies(cluster, record).filter(|at| cluster.catalog.hosts.contains_key(&at.host));
-    let reports = Vec::from_iter(present.map(|at| {
-        let is_readable = cluster.is_up(&at.host) && !record.differs(at.copy);
-        (report(cluster, at), is_readable, may_hold_data(cluster, at))
-    }));
-    move |snapshot| {
-        let mut found = Whereabouts::Lost;
-        for (report, is_readable, may_hold_data) in &reports {
-            match report.map(|it| it.holds(snapshot.id)) {
-                Some(true) if *is_readable => return Whereabouts::Held,
-                Some(true) => found = Whereabouts::Unknown,
-                None if *may_hold_data => found = Whereabouts::Unknown,
-                Some(false) | None => {}
-            }
-        }
-        found
-    }
 }
 
 /// Whether the copy `at`, which is neither the owner nor the standby, may hold a snapshot that those are not known to hold.

@@ -13,11 +13,10 @@ use tidewater_cluster::fleet::Seconds;
 use tidewater_cluster::store::{
     FailoverGroup, FailoverStage, LostWrites, RegistryUpdate, Versioned,
 };
-use tidewater_cluster::{ApiError, ApiResult, Cluster, clock};
-use tidewater_ownership::{DiskRecord, HostName, PinnedPoint};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_ownership::{DiskRecord, HostName};
 
 use super::choice::{Group, Obstacle, obstacle};
-use super::rewind;
 use super::stages::{begun, fence};
 use crate::disks::{has_unproven_point, revise_within, why_start_tears};
 use crate::facts::standbys::{measured_lag, point_taken_at};
@@ -33,8 +32,8 @@ pub(crate) enum LossObstacle {
     Unconfirmed,
     #[error("the standby's files were copied or changed from outside")]
     Unproven,
-    #[error("{0}. The VM cannot start from a common point, since {1}")]
-    Tears(String, String),
+    #[error("{0}")]
+    Tears(String),
     #[error("nobody has measured how far the standby is behind")]
     Unmeasured,
     #[error("{0} is not known to be down, or still streams to the standby")]
@@ -54,34 +53,18 @@ pub(crate) fn estimate(cluster: &Cluster, record: &DiskRecord) -> Result<LostWri
         return Err(LossObstacle::Unconfirmed);
     } else if has_unproven_point(cluster, standby) {
         return Err(LossObstacle::Unproven);
+    } else if let Some(why) = why_start_tears(cluster, record, &standby.host) {
+        return Err(LossObstacle::Tears(why));
     }
     let is_stream_silent = (cluster.copy_report(standby)).is_some_and(|it| it.is_owner_silent);
     if !is_stream_silent || !cluster.is_known_down(owner) {
         return Err(LossObstacle::OwnerAlive(owner.clone()));
     }
     let lag = measured_lag(cluster, record, standby).ok_or(LossObstacle::Unmeasured)?;
-    // The lag of a protected VM's standby is that of the common point.
-    let point_taken_at = match needed_rewind(cluster, record)? {
-        Some(_) => (cluster.copy_report(standby))
-            .and_then(|it| it.common_point_taken_at.map(clock::from_unix_millis)),
-        None => point_taken_at(cluster, standby),
-    };
     Ok(LostWrites {
         seconds: Duration::from_secs_f64(lag).as_secs() + 1,
-        point_taken_at,
+        point_taken_at: point_taken_at(cluster, standby),
     })
-}
-
-/// The common point to which the disk's standby must go back, if its own point would tear its VM.
-fn needed_rewind(
-    cluster: &Cluster,
-    record: &DiskRecord,
-) -> Result<Option<PinnedPoint>, LossObstacle> {
-    let tears = (record.standby.as_ref())
-        .and_then(|it| why_start_tears(cluster, record, &it.location.host));
-    let point =
-        |why| rewind::common_point(cluster, record).map_err(|it| LossObstacle::Tears(why, it));
-    tears.map(point).transpose()
 }
 
 /// Whether every disk of `group` can be started with a loss of at most `seconds_max`.
@@ -138,12 +121,8 @@ fn start(
 ) -> ApiResult<RegistryUpdate> {
     roll_call::hold(cluster, record, absentees, since, |call| {
         let (disk, host) = (&record.name, &record.owner.host);
-        let next = match needed_rewind(cluster, record).map_err(ApiError::conflict)? {
-            Some(point) => record.start_from_common_point(point, call),
-            None => record.start_from_standby(call),
-        };
-        let mut next =
-            next.ok_or_else(|| ApiError::conflict(format!("the standby of {disk} cannot serve")))?;
+        let mut next = (record.start_from_standby(call))
+            .ok_or_else(|| ApiError::conflict(format!("the standby of {disk} cannot serve")))?;
         if let Some(change) = fence(&next, host) {
             next = next
                 .apply(&change, call.now)

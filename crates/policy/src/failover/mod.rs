@@ -8,8 +8,7 @@
 //! A *group* is the disks of one VM that depend on the host. Each group passes these stages:
 //!
 //! 1. It is accepted only if every disk that the host owns can be promoted without loss. Or else, if the operator accepts
-//!    a `loss`, they are all started from their standbys at once, and the group goes on from step 3. Those of a protected VM
-//!    first go back to their common point (`rewind`).
+//!    a `loss`, they are all started from their standbys at once, and the group goes on from step 3.
 //! 2. **Preparing.** The promotions start, but are held. Each standby fences its owner and asks for the
 //!    disk, which the hold refuses. If any promotion ends now, the others are aborted, so no disk has
 //!    changed hands and the guest keeps its attachments. A group with one promotion and no attachment
@@ -26,7 +25,6 @@
 mod choice;
 mod loss;
 mod restart;
-mod rewind;
 mod stages;
 mod together;
 
@@ -41,7 +39,6 @@ use tidewater_version::Version;
 
 pub(crate) use self::choice::{Choice, Group, Obstacle, choose, groups, obstacle};
 pub(crate) use self::loss::estimate;
-pub(crate) use self::rewind::release as release_rewound;
 pub use self::together::companions;
 
 /// How many disks one step may change. A disk takes up to three of a transaction's 127 operations.

@@ -210,7 +210,6 @@ pub fn check_hosts(cluster: &Cluster, hosts: &[HostName], firing: &mut Firing) {
         check_host(cluster, host, firing);
         check_guests(cluster, host, firing);
         check_machines(cluster, host, firing);
-        super::snapshot_alerts::check_schedules(cluster, host, firing);
         super::snapshot_alerts::check_snapshots(cluster, host, firing);
         if firing.messages.len() > count {
             firing.raised_by.push(host.clone());

@@ -58,7 +58,7 @@ pub fn can_judge(cluster: &Cluster, (kind, disk, host): &AlertKey) -> bool {
             })
         }
         RegistryUnhealthy => cluster.fleet.registry_troubles.is_some(),
-        FailoverHeldBack | RevocationLost | RuleBroken | SnapshotOverdue => has_led(ROUND_SECONDS),
+        FailoverHeldBack | RevocationLost | RuleBroken => has_led(ROUND_SECONDS),
         DriveSlow | PathSlow | OwnerUnreachable => has_led(TIMING_SECONDS),
         DiskWaiting => (is_served && host.is_some()) || has_led(TIMING_SECONDS),
         HandoverPending | AttachmentLeftBehind => {

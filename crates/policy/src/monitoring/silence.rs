@@ -21,9 +21,10 @@ use tidewater_version::Version;
 use super::{check_hosts, check_standbys};
 use crate::firing::Firing;
 
-/// Fewer hosts than this each have their own alerts, which say more. So many that fall silent within the same few
-/// seconds have one cause, wherever they are. This and the next are judgements.
+/// Fewer hosts than this each have their own alerts, which say more. This and the next two are judgements.
 const HOSTS_MIN: usize = 5;
+/// This many hosts that fall silent at once have one cause, wherever they are.
+const SCATTERED_HOSTS_MIN: usize = 64;
 /// More racks than this that fall silent at once share the fleet's alert.
 const RACKS_MAX: usize = 3;
 
@@ -126,7 +127,7 @@ fn sort<'a>(
     let scattered = silent.len() - racks.values().map(Vec::len).sum::<usize>();
     let is_fleet = is_most_of_fleet
         || racks.len() > RACKS_MAX
-        || scattered >= HOSTS_MIN
+        || scattered >= SCATTERED_HOSTS_MIN
         || groups.get(&None).is_some_and(|it| is_changing(cluster, it))
         || cluster.fleet.is_still_gathering(cluster.now);
     match is_fleet && !silent.is_empty() {
@@ -152,10 +153,7 @@ pub fn raise(cluster: &Cluster, firing: &mut Firing) -> SilentGroups {
             ),
             None => (
                 format!("{} hosts", all.all().len()),
-                match 4 * group.hosts.len() < all.all().len() {
-                    true => "what they share, such as power or a switch",
-                    false => "the controllers and their network",
-                },
+                "the controllers and their network",
                 None,
             ),
         };

@@ -1,53 +1,12 @@
-//! The alerts for the snapshots that are lost, and for those that have not been taken.
+//! The alert for the snapshots that a copy has lost, wholly or in part.
 
 use tidewater_api::AlertKind;
 use tidewater_api::agent::CopyReport;
-use tidewater_cluster::{Cluster, clock};
-use tidewater_ownership::{DiskRecord, HostName, Role, Snapshot, Whereabouts};
+use tidewater_cluster::Cluster;
+use tidewater_ownership::{DiskRecord, HostName, Role, Snapshot};
 
-use crate::facts::snapshots::{copies, holders, may_hold_last_snapshot, whereabouts};
+use crate::facts::snapshots::{copies, holders, may_hold_last_snapshot};
 use crate::firing::Firing;
-use crate::snapshot_schedules::show;
-
-/// Alerts on the disks that `host` owns whose schedules are overdue, or whose standbys' snapshots no copy holds.
-pub(super) fn check_schedules(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
-    let (now, mut overdue) = (clock::unix_seconds(), Vec::new());
-    for record in (cluster.catalog.on_host(host)).filter(|it| it.owner.host == *host) {
-        let (disk, taken) = (&record.name, &record.snapshots.taken);
-        if (record.snapshot_schedule.as_ref()).is_some_and(|it| it.is_overdue(taken, now)) {
-            overdue.push(record);
-        }
-        let mut own = taken.iter().filter(|it| it.is_standbys()).peekable();
-        if own.peek().is_none() || !cluster.catalog.is_settled(record) {
-            continue;
-        }
-        let whereabouts = whereabouts(cluster, record);
-        let mut lost = own.filter(|it| whereabouts(it) == Whereabouts::Lost);
-        if let Some(name) = lost.next().map(|it| &it.name) {
-            let message = format!(
-                "no copy of {disk} holds the snapshot {name}{}, which a standby took. To give it up, run \
-                 `tidewater snapshot delete {disk} --name {name}`",
-                and_more(lost.count())
-            );
-            firing.about_disk(AlertKind::SnapshotLost, record, host, message);
-        }
-    }
-    // A silent rack has one alert.
-    let first = overdue.iter().min_by_key(|it| &it.name);
-    if let Some(first) = first.filter(|_| !firing.silences.includes(cluster, host)) {
-        let why = match show(cluster, first).and_then(|it| it.error) {
-            _ if !cluster.is_up(host) => format!("{host} is down"),
-            Some(error) => error,
-            None => "the leader has not got round to it".to_owned(),
-        };
-        let message = format!(
-            "{}{} on {host} has missed a scheduled snapshot: {why}. The earlier ones are kept meanwhile",
-            first.name,
-            and_more(overdue.len() - 1)
-        );
-        firing.about_host(AlertKind::SnapshotOverdue, Some(host), message);
-    }
-}
 
 /// Alerts if `copy` may have wrong blocks in snapshots, and is the first from which those are read.
 fn check_damage(

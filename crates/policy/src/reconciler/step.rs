@@ -144,14 +144,11 @@ fn step_disk(cluster: &Cluster, record: &Versioned<DiskRecord>, next: &mut Next)
     next.change(cluster, record, disks::keep_unreached_copy(cluster, record));
     next.change(cluster, record, crate::snapshots::expiries(record));
     next.updates.extend(crate::reverts::decide(cluster, record));
-    next.updates
-        .extend(crate::failover::release_rewound(cluster, record));
     let pruning = standbys::prune_unit(cluster, record);
     next.updates
         .extend(pruning.or_else(|| standbys::follow_unit(cluster, record)));
     let index = &cluster.catalog.index;
     next.wait_if(index.uninitialized.contains(&record.id), Wait::Creation);
-    next.wait_if(record.rewind_to.is_some() && !record.deleted, Wait::Records);
     next.wait_if(index.reusing.contains(&record.id), Wait::Replacement);
     next.wait_if(!record.snapshots.pending.is_empty(), Wait::Records);
     next.wait_if(crate::reverts::waiting(record).is_some(), Wait::Records);

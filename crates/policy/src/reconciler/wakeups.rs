@@ -142,7 +142,6 @@ fn differs(before: &CopyReport, now: &CopyReport) -> bool {
             it.error.is_some(),
             it.imported_path.is_some(),
             it.is_retiring,
-            it.rewind.is_some(),
         ];
         let health = (it.fault_kind, it.examined_for);
         (it.state, it.drive, it.epochs.won, flags, health)

@@ -85,7 +85,6 @@ pub fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         reverting_to: attachments.reverting().map(|revert| {
             (record.snapshot(revert.to)).map_or(revert.to.to_string(), |it| it.name.to_string())
         }),
-        snapshot_schedule: crate::snapshot_schedules::show(cluster, record),
         recovered_from: None,
     }
 }

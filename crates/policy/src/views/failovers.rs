@@ -184,10 +184,7 @@ fn blockage(cluster: &Cluster, host: &HostName, entry: &FailoverEntry) -> Option
                 "{} is on {owner}, which does not serve it",
                 record.name
             )),
-            None => hung_drive(cluster, &record.owner).or_else(|| {
-                let error = cluster.copy_report(&record.owner)?.error.as_ref()?;
-                (record.rewind_to).map(|_| format!("{} on {owner} {error}", record.name))
-            }),
+            None => hung_drive(cluster, &record.owner),
         }
     };
     let active = entry.groups.iter().filter(|group| group.is_active());

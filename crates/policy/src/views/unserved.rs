@@ -11,18 +11,11 @@ use tidewater_ownership::{DiskId, DiskRecord, Epoch};
 
 /// Why nobody serves the disk, if nobody does.
 pub fn why_unserved(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
-    Some(match (flaw(cluster, record), cluster.waiting(record)) {
-        (Some(_), Some(waiting)) => format!("it waits, because {}", waiting.reason),
-        (Some(flaw), None) => format!("its copy on {} {flaw}", record.owner.host),
-        (None, _) if is_rewinding(record) => {
-            "the disks of its VM are going back to their common point".to_owned()
-        }
-        (None, _) => return None,
+    let flaw = flaw(cluster, record)?;
+    Some(match cluster.waiting(record) {
+        Some(waiting) => format!("it waits, because {}", waiting.reason),
+        None => format!("its copy on {} {flaw}", record.owner.host),
     })
-}
-
-fn is_rewinding(record: &DiskRecord) -> bool {
-    record.rewind_to.is_some() && !record.deleted
 }
 
 fn flaw<'a>(cluster: &'a Cluster, record: &DiskRecord) -> Option<Flaw<'a>> {
@@ -44,9 +37,8 @@ pub fn unserved(cluster: &Cluster) -> BTreeSet<DiskId> {
         .index
         .ownerless
         .iter()
-        .chain(&catalog.index.rewinding)
         .chain(fleet.roll_calls.open.keys());
     let suspects = on_hosts.chain(catalog.records(others));
-    let unserved = suspects.filter(|it| is_rewinding(it) || flaw(cluster, it).is_some());
+    let unserved = suspects.filter(|record| flaw(cluster, record).is_some());
     unserved.map(|record| record.id).collect()
 }

@@ -1,8 +1,7 @@
 //! The `snapshot` commands.
 
 use clap::{Args, Subcommand};
-use tidewater_api::units::parse_duration;
-use tidewater_api::{AbandonRevert, Client, NamedSnapshot, ScheduleSnapshots, SnapshotTimes};
+use tidewater_api::{AbandonRevert, Client, NamedSnapshot};
 use tidewater_ownership::SnapshotName;
 
 use super::backups::Subject;
@@ -36,25 +35,6 @@ pub(crate) enum SnapshotCommand {
         #[arg(long, conflicts_with = "name")]
         abandon: bool,
     },
-    /// Take snapshots of a disk or a VM at regular times, and delete those once they are old
-    ///
-    /// A snapshot is deleted only as a new one is taken, and never one that an operator took. `disk show` gives the schedule.
-    Schedule {
-        #[command(flatten)]
-        of: Subject,
-        /// The time between snapshots, such as 1h
-        #[arg(long, value_name = "TIME", value_parser = parse_seconds, required_unless_present = "off")]
-        every: Option<u64>,
-        /// How long each is kept, such as 7d
-        #[arg(long, value_name = "TIME", value_parser = parse_seconds, required_unless_present = "off")]
-        keep: Option<u64>,
-        /// Have the standby take and keep them, so that they cost the owner nothing
-        #[arg(long)]
-        on_standby: bool,
-        /// End the schedule. Its snapshots stay until you delete them
-        #[arg(long, conflicts_with_all = ["every", "keep", "on_standby"])]
-        off: bool,
-    },
 }
 
 #[derive(Debug, Args)]
@@ -64,12 +44,6 @@ pub(crate) struct Named {
     /// The snapshot's name
     #[arg(long)]
     name: SnapshotName,
-}
-
-fn parse_seconds(text: &str) -> anyhow::Result<u64> {
-    let time = parse_duration(text)?;
-    anyhow::ensure!(time.subsec_nanos() == 0, "give whole seconds");
-    Ok(time.as_secs())
 }
 
 impl From<Named> for NamedSnapshot {
@@ -106,31 +80,6 @@ impl SnapshotCommand {
                 client.revert_to_snapshot(&request).await?;
                 let name = &request.name;
                 output.answer(&(), format_args!("The revert to snapshot {name} is done."))
-            }
-            Self::Schedule {
-                of,
-                every,
-                keep,
-                on_standby,
-                ..
-            } => {
-                let times = (every.zip(keep)).map(|(every_seconds, keep_seconds)| SnapshotTimes {
-                    every_seconds,
-                    keep_seconds,
-                    on_standby,
-                });
-                let request = ScheduleSnapshots {
-                    of: of.into(),
-                    times,
-                };
-                client.schedule_snapshots(&request).await?;
-                let done = match times {
-                    Some(_) => {
-                        "The schedule is set. `tidewater snapshot list` shows what it has taken."
-                    }
-                    None => "The schedule has ended. Its snapshots stay until you delete them.",
-                };
-                output.answer(&(), done)
             }
             Self::Delete(named) => {
                 let request = NamedSnapshot::from(named);

@@ -80,12 +80,6 @@ impl ForPeople for Disk {
             ),
             ("Checksums", self.unchecked_bytes.map(checksums)),
             ("Waiting", self.waiting.as_ref().map(waiting)),
-            (
-                "Snapshots",
-                self.snapshot_schedule
-                    .as_ref()
-                    .map(super::snapshots::schedule),
-            ),
             ("Reverting to", self.reverting_to.clone()),
             ("Filling", self.filling.as_ref().map(filling)),
             (

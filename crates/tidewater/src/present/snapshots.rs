@@ -1,7 +1,7 @@
-//! Snapshots and their schedules, for people.
+//! The table of the `snapshot` commands.
 
-use tidewater_api::units::{show_seconds, show_size};
-use tidewater_api::{Snapshot, SnapshotDisk, SnapshotSchedule};
+use tidewater_api::units::show_size;
+use tidewater_api::{Snapshot, SnapshotDisk};
 
 use super::layout::{Row, cells, moment, or_dash};
 use crate::output::ForPeople;
@@ -34,19 +34,4 @@ pub(crate) fn table(snapshots: &[Snapshot]) -> String {
     let parts =
         (snapshots.iter()).flat_map(|whole| whole.disks.iter().map(move |it| Part(whole, it)));
     Vec::from_iter(parts).for_people().to_string()
-}
-
-/// A schedule, as a line of `disk show`.
-pub(super) fn schedule(schedule: &SnapshotSchedule) -> String {
-    let [every, keep] =
-        [schedule.every_seconds, schedule.keep_seconds].map(|it| show_seconds(it as f64));
-    let place = if schedule.on_standby {
-        " on the standby"
-    } else {
-        ""
-    };
-    let vm = (schedule.vm.as_ref()).map_or(String::new(), |vm| format!(", with all of {vm}"));
-    let error = (schedule.error.as_ref())
-        .map_or(String::new(), |why| format!(". The last has failed: {why}"));
-    format!("every {every}, kept for {keep}{place}{vm}{error}")
 }

@@ -3,7 +3,7 @@
 //! Invariant: a snapshot is no better than the image that it shares its blocks with. Suppose that a repair finds a standby's
 //! block 7 to differ from its owner's. Its snapshots may have had the wrong block too, and the repair would save that for good.
 //! So the copy *doubts* them all. It keeps each, since that may be the last, until its owner has sent it anew.
-//! Nobody sends an owner's anew, nor those that a standby has taken, so the copy reports these as damaged.
+//! Nobody sends an owner's anew, so an owner reports these as damaged.
 
 use std::io;
 use std::path::Path;

@@ -31,9 +31,9 @@ use crate::storage::{Directory, LazySlot, Slot, Stake, is_corrupt, is_out_of_spa
 
 const PINS_FILE: &str = "pins";
 
-/// The cuts that are durably pinned, oldest first.
+/// The cuts that are durably pinned, oldest first, each with whether it is in the log.
 #[derive(Clone, Debug, Default)]
-pub(super) struct PinnedCuts(Arc<Mutex<Vec<Pin>>>);
+pub(super) struct PinnedCuts(Arc<Mutex<Vec<(Cut, bool)>>>);
 
 impl PinnedCuts {
     /// Returns those that `history` has not given up. This never waits for I/O.
@@ -41,14 +41,9 @@ impl PinnedCuts {
         // A cut is held from before it leaves the log until after it has left this list.
         let cuts = self.0.lock();
         let holders = history.holders();
-        let kept = (cuts.iter()).filter(|it| it.is_in_log() || holders.contains(&it.holder()));
-        kept.map(|it| it.cut.clone()).collect()
-    }
-
-    /// Returns the position of the last recovery point before `cut`.
-    pub(super) fn position(&self, cut: CutId) -> Option<Position> {
-        let pins = self.0.lock();
-        Some(pins.iter().find(|it| it.cut.id == cut)?.position)
+        let kept = (cuts.iter())
+            .filter(|(cut, is_in_log)| *is_in_log || holders.contains(&Holder::Pin(cut.id)));
+        kept.map(|(cut, _)| cut.clone()).collect()
     }
 }
 
@@ -394,6 +389,7 @@ impl Pins {
     }
 
     fn publish(&self) {
-        self.published.0.lock().clone_from(&self.pins);
+        let cuts = self.pins.iter().map(|it| (it.cut.clone(), it.is_in_log()));
+        *self.published.0.lock() = cuts.collect();
     }
 }

@@ -134,9 +134,7 @@ impl Volume {
     /// Returns the snapshots that this replica need not be sent by an owner that holds these. It blocks.
     pub fn trusted_snapshots(&self, owner_holds: &[SnapshotId]) -> io::Result<Vec<SnapshotId>> {
         self.restore_snapshots()?;
-        let own = self.snapshots().into_iter().filter(Snapshot::is_standbys);
-        let awaited = Vec::from_iter(own.map(|it| it.id).chain(owner_holds.iter().copied()));
-        self.image.history().end_doubt(&awaited)?;
+        self.image.history().end_doubt(owner_holds)?;
         let held = self.snapshots().into_iter().map(|it| it.id);
         Ok(held
             .filter(|id| !self.image.history().doubts(*id))

@@ -11,13 +11,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
-use tidewater_ownership::{DiskId, Position, Snapshot, SnapshotId};
+use tidewater_ownership::{Snapshot, SnapshotId};
 use tidewater_version::FILE_FORMAT;
 
 use super::Volume;
 use crate::error::VolumeError;
 use crate::history::{FrozenView, Holder, SNAPSHOT_FILES, Terms};
-use crate::replica::StandbyGroup;
 use crate::state::RecoveryPoint;
 use crate::storage::{Directory, Reader, Writer};
 use crate::tracking::Tracker;
@@ -78,53 +77,7 @@ impl Volume {
             [tracker] => Ok(vec![tracker.open_frozen_view(TERMS)?]),
             _ => Tracker::open_frozen_views(trackers, TERMS),
         })?;
-        Self::keep_snapshots(parts, &views)
-    }
-
-    /// Like [`Volume::take_snapshots`], for one standby at its newest recovery point, or for standbys of `group` at their common
-    /// point. It fails unless each disk `is_whole` at that position. The owners have no part in it.
-    pub fn take_standby_snapshots(
-        parts: &[(Arc<Self>, Snapshot)],
-        group: Option<&StandbyGroup>,
-        is_whole: impl Fn(DiskId, Position) -> bool,
-    ) -> io::Result<()> {
-        let disks = Vec::from_iter(parts.iter().map(|(volume, _)| volume.identity().disk));
-        Self::note_sound(parts);
-        let mut views = match (group, parts) {
-            (Some(group), _) => {
-                (group.open(|disk| disks.contains(&disk), TERMS)?).map_or(Vec::new(), |point| {
-                    Vec::from_iter(disks.iter().filter_map(|it| point.readers.get(it).cloned()))
-                })
-            }
-            (None, [(volume, _)]) => Vec::from_iter(volume.replica.open_frozen_view(TERMS)?),
-            (None, _) => Vec::new(),
-        };
-        let is_sound = |((volume, _), view): (&(Arc<Self>, _), &Arc<FrozenView>)| {
-            !volume.replica.has_unproven_point()
-                && is_whole(volume.identity().disk, view.point().position)
-        };
-        if views.len() < parts.len() || !parts.iter().zip(&views).all(is_sound) {
-            (views.drain(..)).for_each(|it| it.disconnect("the snapshot could not be taken"));
-            return Err(VolumeError::NoWholePoint.into());
-        }
-        Self::keep_snapshots(parts, &views)
-    }
-
-    /// Keeps the doubt about earlier snapshots from falling on those that are about to be taken.
-    fn note_sound(parts: &[(Arc<Self>, Snapshot)]) {
-        for (volume, Snapshot { id, .. }) in parts {
-            let history = volume.image.history();
-            if !volume.has_snapshot(|it| it.id == *id) {
-                history.note_renewed(*id, history.doubt_count());
-            }
-        }
-    }
-
-    fn keep_snapshots(
-        parts: &[(Arc<Self>, Snapshot)],
-        views: &[Arc<FrozenView>],
-    ) -> io::Result<()> {
-        let mut parts = parts.iter().zip(views);
+        let mut parts = parts.iter().zip(&views);
         let kept =
             parts.try_for_each(|((volume, snapshot), view)| volume.keep_snapshot(snapshot, view));
         for view in views.iter().filter(|_| kept.is_err()) {
@@ -237,11 +190,20 @@ impl Volume {
         )
     }
 
+    /// Keeps the doubt about earlier snapshots from falling on those that are about to be taken.
+    fn note_sound(parts: &[(Arc<Self>, Snapshot)]) {
+        for (volume, Snapshot { id, .. }) in parts {
+            let history = volume.image.history();
+            if !volume.has_snapshot(|it| it.id == *id) {
+                history.note_renewed(*id, history.doubt_count());
+            }
+        }
+    }
+
     /// Returns those that it holds, and that may have wrong or missing blocks. This never waits for I/O.
-    pub fn doubted_snapshots(&self) -> Vec<Snapshot> {
-        let mut held = self.snapshots();
-        held.retain(|it| self.image.history().doubts(it.id));
-        held
+    pub fn doubted_snapshots(&self) -> Vec<SnapshotId> {
+        let held = self.snapshots().into_iter().map(|it| it.id);
+        Vec::from_iter(held.filter(|id| self.image.history().doubts(*id)))
     }
 
     /// Returns how much old data is kept for the snapshots. This never waits for I/O.

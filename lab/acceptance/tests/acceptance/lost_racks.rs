@@ -98,8 +98,6 @@ fn an_accepted_loss_is_within_the_dry_runs_and_the_disk_stays_what_it_was() -> R
         cluster.operate("disk limit db --iops 500")?;
         cluster.operate("standby add db --to cedar")?;
         cluster.operate("vm protect web --to cedar")?;
-        // This disk has no part in its VM's common point.
-        cluster.operate("disk create new --size 8M --host ash --vm web")?;
         for disk in ["db", "root", "data"] {
             (cluster.cli()).wait_for_standby(disk, StandbyState::Current)?;
         }
@@ -134,10 +132,7 @@ fn an_accepted_loss_is_within_the_dry_runs_and_the_disk_stays_what_it_was() -> R
             .as_u64()
             .context("no loss")?;
         ensure!(refusal["refused"].to_string().contains("--accept-loss 3m"));
-        ensure!(
-            names(&cluster.operate("disk list --unserved")?, "name")
-                == ["data", "db", "new", "root"]
-        );
+        ensure!(names(&cluster.operate("disk list --unserved")?, "name") == ["data", "db", "root"]);
         let (_, stingy) = finish(cluster.begin(&format!(
             "failover --host ash --accept-loss {}s",
             seconds - 1
@@ -167,7 +162,7 @@ fn an_accepted_loss_is_within_the_dry_runs_and_the_disk_stays_what_it_was() -> R
             done["refused"].to_string().contains("vm recover web"),
             "{done}"
         );
-        ensure!(cluster.operate("status")?["unserved_disks"] == 3);
+        ensure!(cluster.operate("status")?["unserved_disks"] == 2);
         let after = cluster.operate("disk show db")?;
         ensure!(
             after["owner"] == "cedar" && after["fenced"] == json!(["ash"]),

@@ -61,7 +61,6 @@ mod kept_copies;
 mod late_tries;
 mod leftovers;
 mod lost_racks;
-mod lost_vms;
 mod machines;
 mod mending;
 mod migration_scripts;

@@ -3,16 +3,13 @@
 
 use anyhow::{Context, Result};
 use tidewater_api::AddStandby;
-use tidewater_ownership::{
-    CopyId, CopyLocation, DiskId, DiskRecord, HostName, Snapshot, SnapshotId, SnapshotSchedule,
-    Taker,
-};
+use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, HostName};
 use tidewater_registry::Transaction;
 use tidewater_transport::Security;
 
 use super::HOSTS_PER_RACK;
 use crate::guest::{BLOCK_BYTES, Guest};
-use crate::population::{Load, Population, STANDBY_STRIDE, Tenant, for_each, until};
+use crate::population::{Population, STANDBY_STRIDE, Tenant, for_each, until};
 
 /// The controllers catch up after each so many hosts' disks.
 const HOSTS_AT_ONCE: usize = 100;
@@ -46,7 +43,7 @@ pub(crate) async fn stock(
             let is_protected = population.tenants.len().is_multiple_of(STANDBY_STRIDE);
             let far =
                 HOSTS_PER_RACK + fastrand::usize(..=hosts.len().saturating_sub(2 * HOSTS_PER_RACK));
-            let mut record = DiskRecord {
+            let record = DiskRecord {
                 id: DiskId::now_v7(),
                 name: request.name,
                 size_bytes: request.size_bytes.unwrap_or(model.size_bytes),
@@ -58,7 +55,6 @@ pub(crate) async fn stock(
                 }),
                 ..model.clone()
             };
-            add_schedule(&mut record, population.load);
             if record.name != model.name {
                 transaction = transaction
                     .put(format!("disk/{}", record.id), serde_json::to_vec(&record)?)
@@ -93,28 +89,4 @@ pub(crate) async fn stock(
     }
     println!("    the controllers have every record");
     population.await_standbys().await
-}
-
-/// Gives the disk the schedule that `load` asks for, with all its snapshots until just now.
-fn add_schedule(record: &mut DiskRecord, load: Load) {
-    let (count, every_seconds) = (load.snapshots, load.snapshot_seconds);
-    let now = jiff::Timestamp::now().as_second().unsigned_abs();
-    record.snapshot_schedule = (count > 0).then_some(SnapshotSchedule {
-        every_seconds,
-        keep_seconds: count * every_seconds,
-        taker: Taker::Owner,
-        vm: None,
-        since: now,
-    });
-    for age in (0..count).rev() {
-        let id = SnapshotId(fastrand::u64(..));
-        record.snapshots.taken.push(Snapshot {
-            id,
-            name: Taker::Owner.name(id, "00000000-000000"),
-            taken_at: now - age * every_seconds,
-            size_bytes: record.size_bytes,
-            disks: 1,
-            listed: record.mark(),
-        });
-    }
 }

@@ -10,9 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_ownership::{Snapshot, SnapshotId};
-use tidewater_simulation::{
-    BadSector, Disk, Fault, Peer, World, new_snapshot, seeds, with_checksums,
-};
+use tidewater_simulation::{BadSector, Disk, Fault, Peer, World, seeds, with_checksums};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{
     BLOCK_BYTES, BlockRange, Migration, SnapshotReceiver, SnapshotSender, Volume, WriteOp,
@@ -103,26 +101,6 @@ impl Story {
         self.world.note_position();
         (self.contents).insert(id, owner.image().read(0..owner.size_bytes()).unwrap());
         id
-    }
-
-    /// Has the standby take one by itself, and returns whether it has. Its host may crash meanwhile.
-    fn take_on_standby(&mut self) -> bool {
-        self.world.check_standby();
-        let (host, snapshot) = (Some(Peer::Standby), new_snapshot());
-        let standby = Arc::clone(self.world.volume(host));
-        let Some(point) = standby.replica().open_frozen_view(u64::MAX).unwrap() else {
-            return false;
-        };
-        let (id, content) = (snapshot.id, point.read(0..point.size_bytes()).unwrap());
-        self.contents.insert(id, content);
-        let crash = any(&[None, None, Some(Fault::Kill), Some(Fault::PowerCut)]);
-        crash.inspect(|it| self.world.disk(host).arm(*it, fastrand::u32(..60)));
-        let is_taken =
-            Volume::take_standby_snapshots(&[(standby, snapshot)], None, |_, _| true).is_ok();
-        crash.inspect(|it| self.world.crash(host, *it));
-        assert!(!is_taken || held(self.world.volume(host)).contains(&id));
-        assert!(!held(self.world.volume(None)).contains(&id));
-        is_taken
     }
 
     /// Sends `peer` one snapshot, and returns whether it lacked any. The connection may break, and lose what it carried.
@@ -254,6 +232,18 @@ impl Story {
     }
 }
 
+/// Returns what a record would say of a new snapshot.
+fn new_snapshot() -> Snapshot {
+    Snapshot {
+        id: SnapshotId(fastrand::u64(..)),
+        name: "monday".parse().expect("it is a name"),
+        taken_at: Default::default(),
+        size_bytes: 0,
+        disks: 1,
+        listed: Default::default(),
+    }
+}
+
 #[test]
 fn a_snapshot_that_a_replica_holds_reads_as_its_instant() {
     let counts = [(); 3].map(|()| AtomicU64::new(0));
@@ -273,44 +263,6 @@ fn a_snapshot_that_a_replica_holds_reads_as_its_instant() {
     assert!(
         stories < 100 || (transfers > 2 * stories && resumptions > stories / 2),
         "only {transfers} snapshots were sent, and {resumptions} resumed"
-    );
-}
-
-#[test]
-fn a_snapshot_that_a_standby_takes_reads_as_its_point_among_those_that_it_is_sent() {
-    let [stories, taken] = [(); 2].map(|()| AtomicU64::new(0));
-    let tell = || {
-        let mut story = Story::new();
-        story.world.record_changes();
-        for _ in 0..20 {
-            (0..fastrand::u8(..4)).for_each(|_| story.step());
-            taken.fetch_add(story.take_on_standby().into(), Relaxed);
-            story.stir();
-        }
-        PEERS.into_iter().for_each(|peer| story.send_all(peer));
-        story.check();
-        stories.fetch_add(1, Relaxed);
-    };
-    seeds(0..60, tell);
-    seeds(60..120, || with_checksums(tell));
-    let (stories, taken) = (stories.into_inner(), taken.into_inner());
-    assert!(
-        stories < 100 || taken > 5 * stories,
-        "only {taken} were taken"
-    );
-}
-
-#[test]
-fn a_snapshot_that_a_vms_standbys_take_stays_at_their_common_point() {
-    let [stories, checked] = [(); 2].map(|()| AtomicU64::new(0));
-    seeds(0..100, || {
-        checked.fetch_add(tidewater_simulation::explore_standby_snapshots(), Relaxed);
-        stories.fetch_add(1, Relaxed);
-    });
-    let (stories, checked) = (stories.into_inner(), checked.into_inner());
-    assert!(
-        stories < 100 || checked > 10 * stories,
-        "only {checked} were checked"
     );
 }
 
@@ -352,10 +304,7 @@ fn an_unreadable_block_that_is_overwritten_costs_the_snapshots_only_that_block()
         story.take();
         story.world.crash(None, Fault::PowerCut);
         let doubted = story.world.volume(None).doubted_snapshots();
-        assert_eq!(
-            Vec::from_iter(doubted.iter().map(|it| it.id)),
-            [first, second]
-        );
+        assert_eq!(doubted, [first, second]);
     });
 }
 

@@ -127,9 +127,6 @@ impl CopyTask {
         let copy = Arc::clone(&self.copy);
         let cutover_reply = self.cutover_reply.take();
         self.cas.start(async move {
-            if matches!(change, Change::Claim { .. }) && copy.status.borrow().rewound_to.is_some() {
-                unblock(|| crash::point("rewound-before-swap")).await;
-            }
             if matches!(change, Change::Failover { .. }) {
                 drop_unconfirmed_fences(&copy).await;
             }

@@ -44,8 +44,7 @@ impl CopyTask {
         // a fence that is meant for it.
         let proven = epoch.min(registry_epoch);
         self.raise(Event::Connected(proven)).await;
-        let is_busy = self.rewinding.is_some() || self.copy.stopped.is_cancelled();
-        if is_busy || !self.machine.ownership().accepts_stream(epoch) {
+        if !self.machine.ownership().accepts_stream(epoch) || self.copy.stopped.is_cancelled() {
             let response = Box::new(self.explain_refusal(epoch));
             return Err(Refused {
                 connection,
@@ -53,7 +52,6 @@ impl CopyTask {
             });
         }
         self.inbound.end().await;
-        (self.copy.status).send_if_modified(|it| it.rewound_to.take().is_some());
         let volume = Arc::clone(&self.copy.volume);
         if let Err(error) = unblock(move || volume.admit_owner(history.sent)).await {
             let response = PeerResponse::Refused(format!("cannot store its state: {error}"));
@@ -146,9 +144,6 @@ impl CopyTask {
 
     /// Fences `epoch`, and opens a reader of the last point of that epoch.
     async fn freeze_last_point(&mut self, epoch: Epoch) -> Result<Arc<FrozenView>, CopyError> {
-        if self.rewinding.is_some() {
-            return Err(CopyError::PointNotCurrent);
-        }
         self.raise(Event::Connected(epoch.next())).await;
         let is_fenced = self.machine.ownership().accepts_stream(epoch.next());
         if !is_fenced || self.copy.stopped.is_cancelled() || !is_current(&self.copy) {

@@ -8,14 +8,12 @@
 //! | [`standby`] | runs the steps of a sync standby's enrollment and failover |
 //! | [`inbound`] | takes an owner's stream on a replica, and the cutover at its end |
 //! | [`retirement`] | makes a retired copy's image durable |
-//! | [`rewind`] | takes a standby back to its VM's common point |
 
 mod effects;
 mod handoff;
 mod inbound;
 mod reconcile;
 mod retirement;
-mod rewind;
 mod standby;
 
 use std::sync::Arc;
@@ -23,8 +21,8 @@ use std::time::Duration;
 
 use tidewater_mirror::LaneTable;
 use tidewater_ownership::{
-    Change, CopyMachine, CutId, DiskRecord, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent,
-    Input, IoLimits, OwnershipMachine, Role, Situation, Timing, Validity,
+    Change, CopyMachine, DiskRecord, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent, Input,
+    IoLimits, OwnershipMachine, Role, Situation, Timing, Validity,
 };
 use tidewater_version::Version;
 use tidewater_volume::{Volume, unblock};
@@ -74,8 +72,6 @@ struct CopyTask {
 
     outgoing: Streams,
     inbound: InboundSlot,
-    /// The cut to which the copy is going back or has gone, for as long as its record asks for that. It takes no stream meanwhile.
-    rewinding: Option<CutId>,
 
     /// The latest compare-and-swap. Its result is `None` if the disk's record is gone.
     cas: Operation<Option<(Change, CasOutcome)>>,
@@ -160,7 +156,6 @@ pub(crate) fn start(
         must_reconcile: true,
         outgoing: Streams::new(&copy),
         inbound: InboundSlot::default(),
-        rewinding: None,
         cas: Operation::default(),
         cutover_reply: None,
         has_asked_for_handoff: false,

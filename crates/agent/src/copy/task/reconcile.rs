@@ -15,9 +15,6 @@ const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 impl CopyTask {
     /// Does all that `record` calls for. Doing that again for the same record is harmless.
     pub(super) async fn reconcile(&mut self, record: &Arc<DiskRecord>) {
-        if self.reconcile_rewind(record).await {
-            return;
-        }
         // The state machine would claim an epoch as soon as it saw a record that names its copy as
         // the owner. So it is shown none until a roll call has approved the copy.
         let is_named_owner = record.role(self.copy.id()) == Some(Role::Owner);

@@ -138,7 +138,7 @@ impl Template {
         }
     }
 
-    /// Has the template's present owner take an instant, or a copy open its snapshot, for the disk of `new`. Returns the template's record too.
+    /// Has the template's present owner take an instant, for the disk of `new`. Returns the template's record too.
     async fn freeze(&self, new: &DiskRecord) -> Result<(Arc<DiskRecord>, Frozen), FillError> {
         let template = self.locate().await?;
         let frozen = self.freeze_on(&template, new).await?;
@@ -150,7 +150,7 @@ impl Template {
         template: &DiskRecord,
         new: &DiskRecord,
     ) -> Result<Frozen, FillError> {
-        let owner = template.lender_to(new);
+        let owner = &template.owner;
         if owner.host == *self.context.name() {
             let copy = self
                 .find

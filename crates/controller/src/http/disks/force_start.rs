@@ -6,10 +6,10 @@ use bytes::Bytes;
 use tidewater_api::{Disk, ForceStart};
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
-use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
+use tidewater_ownership::{DiskName, DiskRecord, HostName};
 use tidewater_policy::facts::units;
 use tidewater_policy::roll_call::{self, Absentees};
-use tidewater_policy::{checks, disks, views};
+use tidewater_policy::{disks, views};
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
@@ -39,11 +39,6 @@ async fn force_start_disk(
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         let host = request.host.as_ref().unwrap_or(&record.owner.host);
-        let is_stuck = record.rewind_to.is_some() && cluster.waiting(record).is_none();
-        if is_stuck && request.own_point && *host == record.owner.host {
-            checks::expect_settled(cluster, record)?;
-            return Ok((disks::revise(cluster, record, &[Change::EndRewind])?, ()));
-        }
         let update = forced_start(cluster, record, host)?;
         match disks::why_start_tears(cluster, record, host).filter(|_| !request.own_point) {
             Some(why) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_api::BackupSubject;
 use tidewater_api::agent::{HostTask, Verified};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
-use tidewater_ownership::{CopyLocation, DiskRecord};
+use tidewater_ownership::DiskRecord;
 use tidewater_policy::checks::{self, records_of};
 use tidewater_policy::vms;
 
@@ -40,24 +40,13 @@ pub(super) fn check(
     verb: &str,
 ) -> ApiResult<Vec<DiskRecord>> {
     let records = records_of(cluster, of)?;
-    expect_in_use(cluster, &records, verb)?;
-    expect_one_owner(cluster, &records, verb)?;
-    Ok(records)
-}
-
-/// Refuses unless each disk is served, and has its guest's writes.
-pub(crate) fn expect_in_use(
-    cluster: &Cluster,
-    records: &[DiskRecord],
-    verb: &str,
-) -> ApiResult<()> {
     if let Some(lost) = records.iter().find(|record| cluster.is_owner_lost(record)) {
         return Err(ApiError::conflict(format!(
             "cannot {verb} {}: {} does not serve it. `tidewater disk show {0}` says why",
             lost.name, lost.owner.host
         )));
     }
-    for record in records {
+    for record in &records {
         if let Some(why) = vms::why_guest_differs(cluster, record) {
             return Err(ApiError::conflict(format!(
                 "cannot {verb} {}: {why}",
@@ -65,21 +54,17 @@ pub(crate) fn expect_in_use(
             )));
         }
     }
-    Ok(())
-}
-
-/// Refuses unless one host owns all the disks, and its drives answer.
-pub(crate) fn expect_one_owner(
-    cluster: &Cluster,
-    records: &[DiskRecord],
-    verb: &str,
-) -> ApiResult<()> {
-    if !has_one_owner(records) {
+    if !has_one_owner(&records) {
         return Err(ApiError::conflict(format!(
             "the VM's disks are on several hosts, which cannot take one instant together. Bring them \
              to one host with `tidewater vm move`, or {verb} each disk by itself",
         )));
     }
+    expect_responsive_owners(cluster, &records)?;
+    Ok(records)
+}
+
+fn expect_responsive_owners(cluster: &Cluster, records: &[DiskRecord]) -> ApiResult<()> {
     (records.iter()).try_for_each(|record| checks::expect_responsive(cluster, &record.owner))
 }
 
@@ -88,7 +73,7 @@ fn has_one_owner(records: &[DiskRecord]) -> bool {
 }
 
 /// Whether the owner in one of these earlier `records` no longer serves its disk.
-pub(crate) fn have_changed_owner(cluster: &Cluster, records: &[DiskRecord]) -> bool {
+pub(super) fn have_changed_owner(cluster: &Cluster, records: &[DiskRecord]) -> bool {
     records.iter().any(|before| {
         let now = cluster.catalog.disks.get(&before.id);
         now.is_none_or(|now| now.owner != before.owner || cluster.is_owner_lost(now))
@@ -102,19 +87,7 @@ pub(super) async fn ask_owner(
     task: HostTask,
     deed: &str,
 ) -> ApiResult<Verified> {
-    let owners = Vec::from_iter(records.iter().map(|it| it.owner.clone()));
-    ask(controller, records, &owners, task, deed).await
-}
-
-/// Like [`ask_owner`], for the host that has these `copies` of the disks.
-pub(crate) async fn ask(
-    controller: &Controller,
-    records: &[DiskRecord],
-    copies: &[CopyLocation],
-    task: HostTask,
-    deed: &str,
-) -> ApiResult<Verified> {
-    let host = &copies[0].host;
+    let host = &records[0].owner.host;
     let refuse = |why: &str| ApiError::conflict(format!("cannot {deed} on {host}: {why}"));
     let host_task = HostTaskHandle::new(controller, host, task)
         .ok_or_else(|| refuse("it is busy with too many other tasks. Try again later"))?;
@@ -123,10 +96,7 @@ pub(crate) async fn ask(
         HostTaskState::Running if have_changed_owner(cluster, records) => {
             Some(Err(refuse("it no longer serves")))
         }
-        HostTaskState::Running if cluster.is_known_down(host) => Some(Err(refuse("it is down"))),
-        HostTaskState::Running => {
-            (copies.iter()).find_map(|at| checks::expect_responsive(cluster, at).err().map(Err))
-        }
+        HostTaskState::Running => expect_responsive_owners(cluster, records).err().map(Err),
         HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),
     });
     outcome.await

@@ -7,7 +7,7 @@ pub(crate) mod creation;
 mod deletion;
 pub(crate) mod force_start;
 mod in_use;
-pub(crate) mod instants;
+mod instants;
 pub(crate) mod io;
 pub(crate) mod names;
 pub(crate) mod recovery;

@@ -8,11 +8,11 @@ use std::time::Duration;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
-use tidewater_api::{BackupSubject, NamedSnapshot, ScheduleSnapshots, Snapshot as Shown};
-use tidewater_cluster::{ApiError, ApiResult, Cluster, clock};
+use tidewater_api::{BackupSubject, NamedSnapshot, Snapshot as Shown};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskName, DiskRecord, Snapshot, SnapshotId};
 use tidewater_policy::facts::snapshots::holders;
-use tidewater_policy::{changes, snapshot_schedules, snapshots};
+use tidewater_policy::{changes, snapshots};
 use utoipa_axum::routes;
 
 use super::instants::{self, ATTEMPTS_MAX};
@@ -26,7 +26,6 @@ pub(in crate::http) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(create_snapshot))
         .routes(routes!(delete_snapshot))
-        .routes(routes!(schedule_snapshots))
         .routes(routes!(list_disk_snapshots))
         .routes(routes!(list_vm_snapshots))
         .merge(super::reverts::routes())
@@ -156,23 +155,6 @@ async fn delete_snapshot(
     controller.await_hosts().await;
     let delete = |cluster: &Cluster| Ok((snapshots::delete(cluster, &request)?, ()));
     controller.decide(&caller, delete).await.map(Json)
-}
-
-/// Sets or ends the schedule by which a disk, or all the disks of a VM, get snapshots. A VM's replaces those of its disks.
-#[utoipa::path(post, path = "/v1/snapshots/schedule", tag = "snapshots", responses((status = OK)))]
-async fn schedule_snapshots(
-    State(controller): Shared,
-    Extension(caller): Extension<Caller>,
-    Json(request): Json<ScheduleSnapshots>,
-) -> Reply<()> {
-    controller.await_hosts().await;
-    let set = |it: &Cluster| {
-        Ok((
-            snapshot_schedules::set(it, &request, clock::unix_seconds())?,
-            (),
-        ))
-    };
-    controller.decide(&caller, set).await.map(Json)
 }
 
 /// A disk's snapshots. The oldest is first.

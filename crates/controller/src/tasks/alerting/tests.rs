@@ -242,29 +242,6 @@ async fn a_silent_fleet_raises_one_alert_and_only_the_hosts_that_stay_away_get_t
 }
 
 #[tokio::test]
-async fn five_hosts_in_five_racks_that_fall_silent_together_raise_one_alert() {
-    let directory = tempfile::tempdir().unwrap();
-    let controller = calm_fleet(&directory).await;
-
-    assert_eq!(run(&controller, 9, |it| it % 40 != 0), ["hosts_silent "]);
-
-    let all = controller.read(silence::unfolded);
-    assert!(all[0].message.contains("what they share"), "{all:?}");
-    assert_eq!(all.len(), 11);
-}
-
-#[tokio::test]
-async fn a_rack_whose_reports_were_out_of_step_still_raises_its_own_alert() {
-    let directory = tempfile::tempdir().unwrap();
-    let controller = calm_fleet(&directory).await;
-
-    assert_eq!(run(&controller, 1, |it| it >= 16 || it % 2 == 1), [""; 0]);
-
-    let fired = run(&controller, 9, is_outside_first_rack);
-    assert_eq!(fired, ["hosts_silent h0"]);
-}
-
-#[tokio::test]
 async fn a_silent_rack_hides_no_later_loss() {
     let directory = tempfile::tempdir().unwrap();
     let controller = calm_fleet(&directory).await;

@@ -12,7 +12,6 @@ mod old_journal;
 mod points;
 mod reload;
 mod replaced;
-mod rewind;
 mod room;
 mod unproven;
 

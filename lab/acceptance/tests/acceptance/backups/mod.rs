@@ -3,7 +3,6 @@
 mod chains;
 mod exports;
 mod reverts;
-mod schedules;
 mod snapshots;
 mod vms;
 

@@ -15,7 +15,7 @@ use super::{Export, KnownDisk, SIZE_BYTES, index};
 use crate::harness::{ClusterExt, MIB, with_cluster};
 
 impl KnownDisk<'_> {
-    pub(super) fn revert(&self, (name, content): &Known) -> Result<()> {
+    fn revert(&self, (name, content): &Known) -> Result<()> {
         let line = format!("snapshot revert {} --name {name}", self.name);
         // A client that has just left may still be counted, and a standby may have yet to get the snapshot.
         wait_for("the revert", TIMEOUT, || self.cluster.operate(&line))?;
@@ -23,7 +23,7 @@ impl KnownDisk<'_> {
         Ok(())
     }
 
-    pub(super) fn ensure_current(&self, host: &str) -> Result<()> {
+    fn ensure_current(&self, host: &str) -> Result<()> {
         let (uri, host) = (
             self.cluster.node(host).follow_uri(self.name),
             host.to_owned(),

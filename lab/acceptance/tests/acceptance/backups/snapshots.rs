@@ -155,7 +155,7 @@ fn the_disks_of_a_vm_have_one_instant_in_each_snapshot() -> Result<()> {
     })
 }
 
-pub(super) fn ensure_clone(cluster: &Cluster, (name, content): &Known, host: &str) -> Result<()> {
+fn ensure_clone(cluster: &Cluster, (name, content): &Known, host: &str) -> Result<()> {
     let clone = format!("{name}-on-{host}");
     cluster.operate(&format!(
         "disk create {clone} --from db --snapshot {name} --host {host}"

@@ -135,7 +135,6 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         open_id: 0,
         bytes_received: u64::MAX,
         common_point_taken_at: None,
-        rewind: None,
         awaited_standby: None,
         point_taken_at: Some(u64::MAX),
         no_loss_since: Some(Epoch(u64::MAX)),
