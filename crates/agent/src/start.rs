@@ -14,7 +14,6 @@ use tidewater_api::drives::DriveList;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Role, Security};
-use tidewater_version::Version;
 use tidewater_volume::storage::{
     LocalDirectory, Mounting, Reserve, Slot, forget_earlier_flushes, record_flushes,
     remove_orphaned_memory, stopped_file_systems, sync_plain,
@@ -284,9 +283,6 @@ async fn await_replays(config: &Config, doubted: BTreeSet<Mounting>) -> Result<(
 async fn close_copies(host: &Host, opening: &[Arc<Disk>]) {
     // Writes that a killed agent has acknowledged may be only in shared memory, until their copy has been opened.
     drive_watch::await_opened(opening).await;
-    if !host.context.has_version(Version::HISTORY) {
-        (host.copies().iter()).for_each(|copy| copy.volume.expect_earlier_release());
-    }
     let stopping = host
         .copies()
         .into_iter()

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, MoveId, Sequence};
-use tidewater_version::Version;
 
 use crate::agent::{CopyReport, CopyState, Phase, Report, StandbyReport};
 use crate::pulse::{Heartbeat, Pulse};
@@ -111,7 +110,6 @@ impl Abridger {
         }
         // The leader acts on each report that has any of these, and not only when they change.
         let is_calm = report.changed_since.is_some()
-            && takes_figures(&report)
             && report.copies.is_empty()
             && report.moves.is_empty()
             && report.handoffs.is_empty()
@@ -148,13 +146,12 @@ impl Abridger {
             self.copies = Some((report.copies.iter().map(|it| (it.copy, it.clone()))).collect());
             return;
         };
-        let takes_figures = takes_figures(report);
         report.copies.retain(|copy| {
             let Some(before) = known.get_mut(&copy.copy).filter(|it| *it != copy) else {
                 return false;
             };
             Figures::of(copy).apply_to(before);
-            let has_only_figures = takes_figures && before == copy;
+            let has_only_figures = before == copy;
             match has_only_figures {
                 true => report.figures.push(Figures::of(copy)),
                 false => before.clone_from(copy),
@@ -165,11 +162,6 @@ impl Abridger {
         report.health.abridge();
         leave_out_lists(report);
     }
-}
-
-/// Whether every controller reads rows of figures, and pulses.
-fn takes_figures(report: &Report) -> bool {
-    (report.standing).is_some_and(|it| it.cluster_version >= Version::FIGURES)
 }
 
 /// Leaves out the lists that only a full report has.
@@ -212,7 +204,7 @@ mod tests {
 
     use super::*;
 
-    fn report(number: u64, cluster_version: Version) -> Report {
+    fn report(number: u64) -> Report {
         let at = json!({"epoch": 1, "sequence": 1});
         let copy = |id: u64| {
             json!({"disk": uuid::Uuid::nil(), "name": "db", "copy": CopyId(id), "size_bytes": 1, "state": "Serving",
@@ -222,7 +214,7 @@ mod tests {
         };
         let registration = json!({"rack": "r", "peer_address": "a:1", "nbd_address": "a:2", "data_directory": "/data"});
         let report = json!({"registration": registration, "protocol_version": 12, "incarnation": 0, "number": number,
-            "standing": {"cluster_version": cluster_version, "tenure": 0, "proof": 0},
+            "standing": {"cluster_version": 12, "tenure": 0, "proof": 0},
             "seen": {"generation": 0, "revision": 0}, "guests": {}, "sockets": {}, "capacity_bytes": 1, "free_bytes": 1,
             "forwarded_bytes_per_second": 0, "copies": Vec::from_iter((0..4).map(copy)), "moves": [], "standbys": [],
             "host_tasks": []});
@@ -231,9 +223,9 @@ mod tests {
 
     /// Changes the copies at random, and checks after each report that the leader has them exactly. Returns how many
     /// rows of figures were sent.
-    fn follow(cluster_version: Version) -> usize {
+    fn follow() -> usize {
         let (mut abridger, mut random) = (Abridger::default(), fastrand::Rng::with_seed(1));
-        let (mut copies, mut known, mut rows) = (report(0, cluster_version).copies, Vec::new(), 0);
+        let (mut copies, mut known, mut rows) = (report(0).copies, Vec::new(), 0);
         for number in 1..2000 {
             for copy in &mut copies {
                 match random.u8(..12) {
@@ -250,7 +242,7 @@ mod tests {
             }
             let mut sent = Report {
                 copies: copies.clone(),
-                ..report(number, cluster_version)
+                ..report(number)
             };
             abridger.abridge(&mut sent);
             if sent.changed_since.is_none() {
@@ -269,9 +261,8 @@ mod tests {
     }
 
     #[test]
-    fn abridged_reports_lose_nothing_and_have_figures_only_for_a_leader_that_reads_them() {
-        assert!(follow(Version::FIGURES) > 1000);
-        assert_eq!(follow(Version::FIRST), 0);
+    fn abridged_reports_lose_nothing() {
+        assert!(follow() > 1000);
     }
 
     #[test]
@@ -281,7 +272,7 @@ mod tests {
             let handoffs = handoffs.iter().map(|id| (MoveId(*id), Default::default()));
             let full = Report {
                 handoffs: handoffs.collect(),
-                ..report(number, Version::FIGURES)
+                ..report(number)
             };
             match abridger.heartbeat(full) {
                 Heartbeat::Report(it) => Some(Vec::from_iter(it.handoffs.iter().map(|it| it.0.0))),

@@ -84,11 +84,7 @@ pub fn recall(cluster: &Cluster, host: &HostName, report: &Report) -> Option<Reg
     let lost = report.lost_revocation.as_ref()?;
     let id = revocation_id(lost.role, &lost.name);
     let stored = catalog.revocations.get(&id);
-    // A registry that has forgotten its upgrade is reminded of that first.
-    let is_storable = catalog.cluster_version() >= Version::BARRED_NAMES
-        || (lost.series.is_none() && lost.admitted.is_empty());
-    if !is_storable
-        || stored.is_some_and(|stored| stored.includes(lost))
+    if stored.is_some_and(|stored| stored.includes(lost))
         || !(lost.proof == Some(generation.proof_of_revocation(lost))
             || is_of_lost_registry(generation, lost))
     {

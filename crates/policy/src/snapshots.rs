@@ -34,11 +34,6 @@ pub fn begin(
     request: &NamedSnapshot,
     id: SnapshotId,
 ) -> ApiResult<RegistryUpdate> {
-    if cluster.catalog.cluster_version() < Version::SNAPSHOTS {
-        return Err(ApiError::conflict(
-            "snapshots need `tidewater upgrade finish`",
-        ));
-    }
     expect_room_in(cluster, records[0].vm.as_deref(), None)?;
     let begin = SnapshotChange::Begin {
         id,
@@ -207,14 +202,14 @@ pub(crate) fn adoptions(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdat
         let mut changes = Vec::from_iter(adoptions);
         // A standby that has outlived the registry can prove itself only until its host has been taken in.
         if !changes.is_empty()
+            && cluster.catalog.cluster_version() >= Version::ADDITIONS
             && record
                 .retired_copy(copy.copy)
                 .is_some_and(|it| it.was_found)
         {
             changes.push(Change::Snapshot(SnapshotChange::Believe(copy.copy)));
         }
-        let is_storable = cluster.catalog.cluster_version() >= Version::SNAPSHOTS;
-        (is_storable && !changes.is_empty()).then(|| revise(cluster, record, &changes).ok())?
+        (!changes.is_empty()).then(|| revise(cluster, record, &changes).ok())?
     });
     updates.collect()
 }

@@ -19,8 +19,11 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// The newest format of the files on a host. The previous release refuses it, so a file gets it only once the cluster's
-/// version is [`Version::CURRENT`], and only if that release would misread the file's copy.
-pub const FILE_FORMAT: u32 = 7;
+/// version is [`Version::ADDITIONS`].
+pub const FILE_FORMAT: u32 = 8;
+
+/// The format that the state of a copy with stamped logs or with layers has at least.
+pub const FILE_FORMAT_STAMPS: u32 = 7;
 
 /// The format that the state of a copy with checksums has at least.
 pub const FILE_FORMAT_CHECKSUMS: u32 = 6;
@@ -92,58 +95,14 @@ impl Version {
     pub const FIRST_STORED: Self = Self(9);
 
     /// The oldest version that works with this build.
-    pub const FIRST: Self = Self(11);
+    pub const FIRST: Self = Self(12);
 
-    /// The first version in which the registry keeps the name of a deleted disk.
-    pub const NAMED_TOMBSTONES: Self = Self(12);
-
-    /// The first version in which a disk's record has its guest's last stop, and what that guest relies on.
-    pub const GUEST_MEMORY: Self = Self(12);
-
-    /// The first version in which a copy is audited before it takes over.
-    pub const AUDITS: Self = Self(12);
-
-    /// The first version in which a host can be asked how much of an image is not zeroes.
-    pub const COUNTED_DATA: Self = Self(12);
-
-    /// The first version in which a disk can be uploaded, and the registry has schedules of backups.
-    pub const ARCHIVES: Self = Self(12);
-
-    /// The first version in which a revocation by name bars that name.
-    pub const BARRED_NAMES: Self = Self(12);
-
-    /// The first version in which a report may have only the figures of a copy.
-    pub const FIGURES: Self = Self(12);
-
-    /// The first version in which hosts that fall silent together share an alert.
-    pub const SILENT_GROUPS: Self = Self(12);
-
-    /// The first version in which the registry keeps the time of a host's removal.
-    pub const DATED_REMOVALS: Self = Self(12);
-
-    /// The first version in which a host reminds the registry that a running rollout has patched it.
-    pub const REMEMBERED_PATCHES: Self = Self(12);
-
-    /// The first version in which a rollout stores its safeguards, and the boot in which each host was back.
-    pub const ROLLOUT_SAFEGUARDS: Self = Self(12);
-
-    /// The first version in which a failover can accept the loss of writes.
-    pub const ACCEPTED_LOSSES: Self = Self(12);
-
-    /// The first version in which agents tell an owner where the clients of its plain exports are.
-    pub const ONE_PLAIN_WRITER: Self = Self(12);
-
-    /// The first version in which a commit takes one flush, because a copy's files may have [`FILE_FORMAT`].
-    pub const STAMPED_LOGS: Self = Self(12);
-
-    /// The first version in which copies keep old blocks in layers, and so can keep a backup across a restart.
-    pub const HISTORY: Self = Self(12);
-
-    /// The first version in which disks have snapshots.
-    pub const SNAPSHOTS: Self = Self(12);
+    /// The first version that has what this release adds to the last one. Nothing of that may be stored or sent until the
+    /// cluster has this version.
+    pub const ADDITIONS: Self = Self(13);
 
     /// The version of this build.
-    pub const CURRENT: Self = Self(12);
+    pub const CURRENT: Self = Self(13);
 
     /// Returns the version that follows this one.
     #[must_use]
@@ -222,18 +181,18 @@ mod tests {
     use super::*;
 
     fn versions() -> impl Iterator<Item = Version> {
-        (0..15).chain([u32::MAX]).map(Version)
+        (0..16).chain([u32::MAX]).map(Version)
     }
 
     #[test]
     fn consecutive_versions_speak_the_older_and_others_are_refused() {
-        assert_eq!(Version(12).agree(Version(12)), Ok(Version(12)));
-        assert_eq!(Version(12).agree(Version(11)), Ok(Version(11)));
-        assert_eq!(Version(11).agree(Version(10)), Err(Mismatch::Unsupported));
-        assert_eq!(Version(7).admit(Version(11)), Err(Mismatch::NotUpgradable));
+        assert_eq!(Version(13).agree(Version(13)), Ok(Version(13)));
+        assert_eq!(Version(13).agree(Version(12)), Ok(Version(12)));
+        assert_eq!(Version(12).agree(Version(11)), Err(Mismatch::Unsupported));
+        assert_eq!(Version(7).admit(Version(12)), Err(Mismatch::NotUpgradable));
         assert_eq!(
-            Version(11).agree(Version(13)),
-            Err(Mismatch::TooFarApart { next: Version(12) })
+            Version(12).agree(Version(14)),
+            Err(Mismatch::TooFarApart { next: Version(13) })
         );
     }
 

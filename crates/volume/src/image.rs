@@ -378,9 +378,9 @@ impl Image {
         (self.state.as_ref()).map_or(Ok(()), |it| it.raise_format(format))
     }
 
-    /// Makes sure that the previous release cannot open this image's copy. It blocks.
-    pub(crate) fn take_newest_format(&self) -> io::Result<()> {
-        let format = tidewater_version::FILE_FORMAT;
+    /// Makes sure that no version which knows no stamps can open this image's copy. It blocks.
+    pub(crate) fn take_stamped_format(&self) -> io::Result<()> {
+        let format = tidewater_version::FILE_FORMAT_STAMPS;
         (self.state.as_ref()).map_or(Ok(()), |it| it.raise_format(format))
     }
 

@@ -6,7 +6,7 @@ mod stamp;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{
     CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position, Sequence, Validity,
 };
-use tidewater_version::FILE_FORMAT;
+use tidewater_version::{FILE_FORMAT, FILE_FORMAT_STAMPS};
 
 pub(crate) use self::caches::Caches;
 pub(crate) use self::stamp::{ImageStamp, StampFinding};
@@ -231,9 +231,9 @@ pub(crate) struct StateFile {
     durable: Mutex<StampedState>,
     /// Set by the first store that fails.
     failure: OnceLock<String>,
-    /// Whether the file has [`FILE_FORMAT`], or gets it with the next update.
-    has_newest_format: AtomicBool,
-    is_newest_format_stored: AtomicBool,
+    /// The format that the file has, or gets with the next update.
+    allowed_format: AtomicU32,
+    stored_format: AtomicU32,
     witness: Arc<Witness>,
     pub(crate) caches: Caches,
 }
@@ -346,8 +346,8 @@ impl StateFile {
         Ok(Self {
             directory: Arc::clone(directory),
             identity: identity.clone(),
-            has_newest_format: (slot.format() == FILE_FORMAT).into(),
-            is_newest_format_stored: (slot.format() == FILE_FORMAT).into(),
+            allowed_format: slot.format().into(),
+            stored_format: slot.format().into(),
             slot: Mutex::new(Some(slot)),
             durable: Mutex::new(stamped),
             failure: OnceLock::new(),
@@ -429,8 +429,13 @@ impl StateFile {
         self.store(slot.ok_or(VolumeError::Closed)?, self.get())
     }
 
-    /// Durably gives the file at least this `format`, so that a release which does not know it refuses the copy.
+    /// Durably gives the file at least this `format`, so that a release which does not know it refuses the copy. It
+    /// fails for [`FILE_FORMAT`] while the host may still go back to the previous release.
     pub(crate) fn raise_format(&self, format: u32) -> io::Result<()> {
+        if format >= FILE_FORMAT && !self.has_newest_format() {
+            let why = "this needs `tidewater upgrade finish`";
+            return Err(io::Error::new(io::ErrorKind::Unsupported, why));
+        }
         let mut slot = self.slot.lock();
         let slot = slot.as_mut().filter(|_| self.failure().is_none());
         let slot = slot.ok_or(VolumeError::Closed)?;
@@ -440,25 +445,28 @@ impl StateFile {
         }
     }
 
-    /// Gives the file [`FILE_FORMAT`] with its next update. This never waits for I/O.
-    pub(crate) fn allow_newest_format(&self) {
-        self.has_newest_format.store(true, SeqCst);
+    /// Gives the file at least this `format` with its next update. This never waits for I/O.
+    pub(crate) fn allow_format(&self, format: u32) {
+        self.allowed_format.fetch_max(format, SeqCst);
     }
 
     /// Whether a file that the next update names may have a layout which the previous release does not know.
     pub(crate) fn has_newest_format(&self) -> bool {
-        self.has_newest_format.load(SeqCst)
+        self.allowed_format.load(SeqCst) >= FILE_FORMAT
     }
 
-    /// Whether the previous release is sure to refuse the copy. This never waits for I/O.
-    pub(crate) fn is_newest_format_stored(&self) -> bool {
-        self.is_newest_format_stored.load(SeqCst)
+    /// Whether a log that the next update names may have stamps.
+    pub(crate) fn allows_stamps(&self) -> bool {
+        self.allowed_format.load(SeqCst) >= FILE_FORMAT_STAMPS
+    }
+
+    /// Whether a release that does not know `format` is sure to refuse the copy. This never waits for I/O.
+    pub(crate) fn has_stored_format(&self, format: u32) -> bool {
+        self.stored_format.load(SeqCst) >= format
     }
 
     fn store(&self, slot: &mut Slot<StampedState>, state: State) -> io::Result<()> {
-        if self.has_newest_format() {
-            slot.raise_format(FILE_FORMAT);
-        }
+        slot.raise_format(self.allowed_format.load(SeqCst));
         let stamped = self.stamped(state);
         self.witness.set(Word::StateBegun, slot.revision() + 1);
         slot.store(&stamped).inspect_err(|error| {
@@ -470,7 +478,7 @@ impl StateFile {
         })?;
         self.witness.set(Word::StateSynced, slot.revision());
         *self.durable.lock() = stamped;
-        (self.is_newest_format_stored).store(slot.format() == FILE_FORMAT, SeqCst);
+        self.stored_format.store(slot.format(), SeqCst);
         Ok(())
     }
 

@@ -21,7 +21,7 @@ if 'waive' in sys.argv or 'delete' in sys.argv:
 else:
     controller.boot(); await_('the disk', lambda: show('db')['serving']); time.sleep(2)
     if not IS_CONTROL: tw('disk recover db --as db-2 --from ash')
-assert tw('upgrade status')['cluster_version'] == 11
+assert tw('upgrade status')['cluster_version'] == 12
 controller.kill(); core_rig.BIN = OLD; controller.boot()
 until(lambda: controller.p.poll() is not None or run('disk list', 3).returncode == 0, 20); time.sleep(2)
 verdict(controller.p.poll() is not None, f'the older controller cannot start: {log("ctl").splitlines()[-1]}', 'the older controller serves')

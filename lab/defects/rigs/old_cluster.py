@@ -3,7 +3,7 @@
 
 Run as a script, this stores such a cluster as a sample, from the real build of each commit that it is given:
 
-    lab/defects/rigs/old_cluster.py 7da652d4 14f354d1 805ffc35 7fea7fea
+    lab/defects/rigs/old_cluster.py 7da652d4 14f354d1 805ffc35 7fea7fea b108e9c6
 
 A sample is a whole ext4 file system, because a copy tells by its inodes and times whether its files were put back from a backup. It is
 always mounted at the same path, and its daemons have the same ports. So to them it looks like a machine that has rebooted."""
@@ -28,6 +28,8 @@ DISKS = ["plain", "sync", "async", "moved", "copying", "held", "attached", "impo
 STANDBYS = {"sync": "--sync", "async": "", "imported": "", "backed-up": ""}
 # This block of `backed-up` is written after its first backup.
 CHANGED_AT = 16 * MIB
+# From version 12 on, these disks have a snapshot and a point in the archive, both of their first write.
+KEPT, ARCHIVE = ["plain", "sync", "async", "moved", "held"], f"{SITE}/archive --key {SITE}/archive.key"
 
 
 class Guest:
@@ -130,6 +132,12 @@ def fill_and_kill(commit: str, registry: str) -> None:
         guest.write(link := connect(uri(host, disk)), True)
         link.shutdown()
     evacuation = tw("evacuate --host elm --wait")["id"]
+    kept = KEPT if tw("upgrade status")["cluster_version"] >= 12 else []
+    if kept:
+        tw(f"archive init {ARCHIVE}")
+    for disk in kept:
+        tw(f"snapshot create {disk} --name first")
+        tw(f"archive push {ARCHIVE} {disk}")
 
     tw("disk create backed-up --size 64M --host birch")
     backed_up = connect(uri("birch", "backed-up"))
@@ -170,7 +178,7 @@ def fill_and_kill(commit: str, registry: str) -> None:
     rig.stop_all()
     for thread in threads:
         thread.join()
-    facts = {"guests": [vars(guest) for guest in guests.values()], "holder": holder, "fenced": fenced, "evacuation": evacuation}
+    facts = {"guests": [vars(guest) for guest in guests.values()], "holder": holder, "fenced": fenced, "evacuation": evacuation, "kept": kept}
     Path(SITE, "facts.json").write_text(json.dumps(facts))
 
 

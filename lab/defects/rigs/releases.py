@@ -1,4 +1,4 @@
-"""The earlier releases that stories begin on. Those that `scripts/defects --suite` plays use only the last, so that it builds no other."""
+"""The earlier releases that stories begin on. Those that `scripts/defects --suite` plays use only the last two, so that it builds no other."""
 import os
 import subprocess
 
@@ -20,3 +20,8 @@ def version_9_binary() -> str:
 
 def version_10_binary() -> str:
     return binary_of("805ffc35")
+
+
+def version_11_binary() -> str:
+    """The executable of the last release that serves a file in place. It is built unless TIDEWATER_VERSION_11_BINARY names it."""
+    return os.environ.get("TIDEWATER_VERSION_11_BINARY") or binary_of("7fea7fea")

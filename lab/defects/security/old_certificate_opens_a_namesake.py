@@ -5,7 +5,7 @@
     forgotten   Between the two disks, the registry is restored from a backup that is older than both.
     lost        The registry is lost with no backup once the second disk exists.
     emptied     It is lost between the two, when there is no disk. With `new`, the hosts are reinstalled too.
-    upgraded    The previous release deletes the first disk. With `early`, it makes the second one too.
+    upgraded    Version 11 deletes the first disk. With `early`, it makes the second one too.
     ahead       The controller's clock is 20 minutes ahead until the first disk is gone, or with `still` throughout. The
                 certificates then name their disks' ids, as a refusal advises.
     behind      The second disk is ordered from a machine whose clock is 20 minutes behind.
@@ -13,7 +13,7 @@
 import contextlib
 import glob
 
-from rigs import tlsrig
+from rigs import releases, tlsrig
 from rigs.tlsrig import *
 
 
@@ -45,11 +45,12 @@ def certificate(name):
     if 'ahead' in sys.argv: sp.run([BIN, 'tls', 'issue', CA, '--role', 'guest', '--name', 'db', '--disk-id', tw('disk show db')['id'], '--out', tls], check=False)
     return kept(tls, name)
 def upgrade():
-    rig.BIN = tlsrig.BIN = BIN; stop(controllers['one']); controller()
-    for name in ('ash', 'birch'): stop(agents[name]); agent(name)
+    rig.BIN = tlsrig.BIN = BIN; stop(controllers['one'])
+    for name in ('ash', 'birch'): stop(agents[name])
+    controller(); agent('ash'); agent('birch')
     assert until(lambda: len(up()) == 2)
 
-if 'upgraded' in sys.argv: rig.BIN = tlsrig.BIN = os.path.abspath(os.environ['TIDEWATER_PREVIOUS_BINARY'])
+if 'upgraded' in sys.argv: rig.BIN = tlsrig.BIN = releases.version_11_binary()
 start()
 if 'ahead' in sys.argv: restart_controller('ahead')
 tw(f'registry backup {ROOT}/early.json'); tw('disk create db --size 16M --host ash'); first = certificate('first')

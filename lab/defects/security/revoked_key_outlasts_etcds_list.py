@@ -1,14 +1,15 @@
 """A controller's key is revoked, and etcd's list of serial numbers does not keep it out.
 
-    unlisted   It is revoked by name alone, so nobody knows its number. It can still write. With `older`, the previous release has issued it.
+    unlisted   It is revoked by name alone, so nobody knows its number. It can still write. With `older`, version 11 has issued it.
     member     It is also a member's key, and that member is not removed. The others go on sending it the registry.
     down       Likewise, but its machine is down during the revocation, and the leader is new and has never seen it."""
+from rigs.releases import version_11_binary
 from rigs.secured_etcd_rig import *
 
 members = [Secured(name) for name in ('ash', 'birch', 'cedar')]; start_all()
 if 'unlisted' in sys.argv:
     stolen = issue('controller', 'dogwood', f'{ROOT}/stolen', f'--address {NAME}')
-    if 'older' in sys.argv: sh(f'$TIDEWATER_PREVIOUS_BINARY tls issue {CA} --role controller --name dogwood --out {stolen}')
+    if 'older' in sys.argv: sh(f'{version_11_binary()} tls issue {CA} --role controller --name dogwood --out {stolen}')
     assert members[0].takes_writes_from(stolen); tw('tls revoke --role controller --name dogwood --force')
     is_refused = until(lambda: not members[0].takes_writes_from(stolen) and members[0].takes_writes_from(members[0].tls['controller']), 10)
     verdict(not is_refused, 'the revoked key still writes to etcd', 'the key is refused')

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from rigs import old_cluster
 from rigs.old_cluster import (
+    ARCHIVE,
     CHANGED_AT,
     SITE,
     STANDBYS,
@@ -91,6 +92,29 @@ def expect_backups_to_go_on():
     tw("backup end backed-up --name second")
 
 
+def expect_snapshots():
+    for disk in facts.get("kept", []):
+        def find(disk=disk):
+            return tw(f"snapshot list {disk}")[0]["disks"][0]["uri"]
+
+        expect(address := rig.until(find, 60), f"the snapshot of {disk} is not listed")
+        expect(not Guest(disk, 1).wrong_sectors(link := served(address), 1), f"the snapshot of {disk} has changed")
+        link.shutdown()
+
+
+def expect_archive_to_go_on():
+    """The old build's point is restored, and so is one that this build adds to it."""
+    def restore(disk, name):
+        tw(f"archive restore {ARCHIVE} {disk} --as {name}")
+        return served(uri("dogwood", f"follow/{name}"))
+
+    for disk in facts.get("kept", [])[:3]:
+        expect(not Guest(disk, 1).wrong_sectors(restore(disk, f"old-{disk}"), 1), f"the old point of {disk} is wrong")
+        tw(f"archive push {ARCHIVE} {disk}")
+        expect(restore(disk, f"new-{disk}").pread(rig.MIB, 0) == images[disk], f"the new point of {disk} is wrong")
+        tw(f"archive verify {ARCHIVE}")
+
+
 (old_cluster.fill_and_kill if IS_LIVE else old_cluster.unpack)(COMMIT, REGISTRY)
 facts = json.loads(Path(SITE, "facts.json").read_text())
 guests, images = {it["disk"]: Guest(**it) for it in facts["guests"]}, {}
@@ -109,6 +133,8 @@ if not IS_LIVE:
     expect(facts["holder"] == asked, f"the attachment is now {asked}")
 expect_whole()
 expect_backups_to_go_on()
+expect_snapshots()
+expect_archive_to_go_on()
 expect(rig.image("imported").startswith(f"{SITE}/ash/copies/"), "the imported disk has no image of its own")
 
 status = tw("upgrade finish")
@@ -130,4 +156,5 @@ for agent in rig.started[-len(old_cluster.HOSTS) :]:
 assert old_cluster.start_agents()
 expect_unchanged()
 expect_whole()
+expect_snapshots()
 rig.verdict(False, "", "all opens whole")

@@ -15,7 +15,7 @@ del ENV['TIDEWATER_ACCEPT_SHARED_DRIVE']  # The last release would raise the ale
 for machine, role in (ash, 'controller'), (ash, 'agent'), (birch, 'agent'):
     if not until(lambda: not firing(), 15): verdict(True, f'{firing()} holds the upgrade up', '')
     machine.kill(role); machine.binary = BIN; machine.start(role)
-    assert until(lambda host=machine.name, role=role: role != 'agent' or any(it['name'] == host and it['version'] > 11 for it in tw('upgrade status')['hosts']), 30)
+    assert until(lambda host=machine.name, role=role: role != 'agent' or any(it['name'] == host and it['version'] > 12 for it in tw('upgrade status')['hosts']), 30)
 is_told = until(lambda: firing() == [('drive_shared', 'ash')], 15); finish = run('upgrade finish'); print(finish.stderr)
 if not is_told or finish.returncode != 1: verdict(True, f'the alerts are {firing()}, and `upgrade finish` exits {finish.returncode}', '')
 device = os.path.basename(sh(f'findmnt -no SOURCE {ash.dir}').strip())

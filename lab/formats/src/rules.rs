@@ -54,7 +54,9 @@ fn violations_within(
     let mut found = Vec::new();
     let mut successors = Vec::new();
     for (place, member) in old.members.iter().enumerate() {
-        let successor = match old.is_positional {
+        // The fields of a tuple have no names, so several may look alike.
+        let is_unmoved = new.members.get(place) == Some(member);
+        let successor = match old.is_positional || is_unmoved {
             true => new.members.get(place),
             false => (new.members.iter()).find(|it| retired::name(it) == retired::name(member)),
         };

@@ -55,7 +55,7 @@ def upgrade(image):
     for name in daemons: stop(name, False); shutil.rmtree(f'{ROOT}/{name}')
 
 def file_in_place_is_reverted(disk):
-    "Version 9 has imported the file, and its host has no room for an image of its own, so the last release still serves the file."
+    "Version 9 has imported the file, and its host has no room for an image of its own, so version 11 still serves the file."
     def sh(line): sp.run(line, shell=True, check=True)
     volume = f'{IMPORTS}/{disk}'; rig.mounts.append(volume)
     sh(f'mkdir {volume}; truncate -s 32M {volume}.dev; mkfs.ext4 -q -b 4096 {volume}.dev; mount -o loop {volume}.dev {volume}; truncate -s {SIZE} {volume}/image')
@@ -66,13 +66,15 @@ def file_in_place_is_reverted(disk):
     assert command(f'disk import {disk} --path {volume}/image --host ash', binary=nine).code == 0
     for name in 'ctl', *HOSTS: stop(name)
     sh(f'fallocate -l {shutil.disk_usage(data).free - (20 << 20)} {data}/filler')
-    for name in 'ctl', *HOSTS: start(name, OLD if name == 'ash' else BIN)
+    for name in 'ctl', *HOSTS: start(name, releases.version_11_binary())
     guest = Guest(disk, eventually(lambda: follow(disk))); assert guest.goes_on()
     said = sp.run(['qemu-io', '-f', 'raw', '-c', 'read 0 512', f'{volume}/image'], capture_output=True, text=True).stderr
     assert f'{volume}/image' in [copy['path'] for copy in show(disk)['copies']]
     judge(113, 'lock' in said, f'QEMU can open the file of a disk that is served in place: {said}')
     sh(f'fsfreeze -f {volume}; cp {volume}.dev {volume}.old; fsfreeze -u {volume}'); time.sleep(2); assert guest.goes_on(); guest.end(); stop('ash', draw.random() < 0.5)
-    assert eventually(lambda: sp.run(['umount', volume], capture_output=True).returncode == 0); sh(f'mount -o loop {volume}.old {volume}'); start('ash', BIN)
+    assert eventually(lambda: sp.run(['umount', volume], capture_output=True).returncode == 0); sh(f'mount -o loop {volume}.old {volume}')
+    for name in 'ctl', *HOSTS[1:]: stop(name)
+    for name in 'ctl', *HOSTS: start(name, BIN)
     judge(114, eventually(lambda: any(alert['kind'] == 'copy_quarantined' for alert in tw('alerts'))), lambda: f'the alerts about a reverted file are {tw("alerts")}')
     judge((7, 114), not eventually(lambda: Nbd(uri('ash', disk), 1).request('read', count=1, seconds=1), 3), 'a reverted file is served')
     for name in 'ctl', *HOSTS: stop(name, False)

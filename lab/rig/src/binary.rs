@@ -18,12 +18,20 @@ pub fn built_binary() -> Result<PathBuf> {
 /// the last release from the repository's history, and returns the path of the result.
 pub fn previous_binary() -> Result<PathBuf> {
     static BUILT: Mutex<Option<PathBuf>> = Mutex::new(None);
-    given_or_built("TIDEWATER_PREVIOUS_BINARY", &BUILT, build_previous)
+    given_or_built("TIDEWATER_PREVIOUS_BINARY", &BUILT, || build_release(None))
 }
 
-fn build_previous() -> Result<PathBuf> {
+/// Like [`previous_binary`] for the release of protocol version 11, which `$TIDEWATER_VERSION_11_BINARY` may name.
+pub fn version_11_binary() -> Result<PathBuf> {
+    static BUILT: Mutex<Option<PathBuf>> = Mutex::new(None);
+    given_or_built("TIDEWATER_VERSION_11_BINARY", &BUILT, || {
+        build_release(Some("7fea7fea"))
+    })
+}
+
+fn build_release(commit: Option<&str>) -> Result<PathBuf> {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-previous");
-    Ok(building(script).run()?.trim().into())
+    Ok(building(script).args(commit).run()?.trim().into())
 }
 
 fn given_or_built(

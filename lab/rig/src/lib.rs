@@ -45,7 +45,7 @@ mod usage;
 mod wait;
 mod write_cache;
 
-pub use binary::{built_binary, previous_binary};
+pub use binary::{built_binary, previous_binary, version_11_binary};
 pub use builder::{Builder, NodeSelector, Store};
 pub use cli::{Cli, CliError};
 pub use cluster::Cluster;

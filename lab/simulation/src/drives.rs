@@ -31,7 +31,7 @@ pub fn with_checksums<T>(history: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Runs `history` with copies that begin in the formats of the previous release. Each may leave those at any restart.
+/// Runs `history` with copies that begin in the formats of an earlier release. Each may get later ones at any restart.
 pub fn while_upgrading<T>(history: impl FnOnce() -> T) -> T {
     let outer = IS_UPGRADING.replace(true);
     let result = history();
@@ -39,8 +39,13 @@ pub fn while_upgrading<T>(history: impl FnOnce() -> T) -> T {
     result
 }
 
-pub(crate) fn allows_newest_format() -> bool {
-    !IS_UPGRADING.get() || fastrand::u8(..8) == 0
+/// Lets a copy that has just been opened take the formats that its cluster allows by now.
+pub(crate) fn allow_formats(volume: &tidewater_volume::Volume) {
+    match IS_UPGRADING.get().then(|| fastrand::u8(..8)) {
+        None | Some(0) => volume.allow_newest_format(),
+        Some(1) => volume.allow_previous_format(),
+        Some(_) => {}
+    }
 }
 
 pub(crate) fn has_checksums() -> bool {

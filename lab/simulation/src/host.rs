@@ -103,9 +103,7 @@ fn boot(
             let volume =
                 volume.map_or_else(|| Volume::create(directory, identity, size_bytes), Ok)?;
             volume.image().checksums().inspect(|sums| sums.start());
-            if crate::drives::allows_newest_format() {
-                volume.allow_newest_format();
-            }
+            crate::drives::allow_formats(&volume);
             losses.admits_loss |= volume.lost_writes();
             if volume.size_bytes() < size_bytes {
                 volume.grow(size_bytes)?;

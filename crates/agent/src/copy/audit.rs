@@ -10,7 +10,6 @@ use std::time::Duration;
 use tidewater_api::agent::Verified;
 use tidewater_mirror::{Comparison, VerifyMode};
 use tidewater_ownership::{Attempt, CopyLocation, HandoffAbort};
-use tidewater_version::Version;
 use tokio::time::sleep;
 
 use super::handle::LocalCopy;
@@ -84,7 +83,7 @@ async fn audit(
 ) -> Result<Option<Comparison>, VerifyError> {
     let is_known_to_differ = (copy.mirror(replica.copy)).is_some_and(|it| it.findings() > 0)
         || (copy.record_cache.record()).is_some_and(|it| it.differs(replica.copy));
-    if is_known_to_differ || !copy.context.has_version(Version::AUDITS) {
+    if is_known_to_differ {
         return Ok(None);
     }
     let comparison = compare(copy, replica, VerifyMode::Audit).await?;

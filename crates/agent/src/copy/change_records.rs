@@ -8,7 +8,6 @@ use std::time::{Duration, SystemTime};
 
 use tidewater_mirror::OtherCopies;
 use tidewater_ownership::{CopyId, DiskRecord, HostName, Move};
-use tidewater_version::Version;
 use tidewater_volume::Tracker;
 
 use crate::context::Context;
@@ -45,9 +44,8 @@ pub(super) fn other_copies(context: &Context, record: &DiskRecord, job: &Move) -
     }
 }
 
-/// An earlier version would resume a stream to an inherited image without an audit.
 pub(crate) fn keeps_records(context: &Context) -> bool {
-    context.has_version(Version::AUDITS) && !context.config.record_changes_for.is_zero()
+    !context.config.record_changes_for.is_zero()
 }
 
 /// The latest retired copy with a change record on each host. The disk's record may drop it in the very step that adds its heir.

@@ -30,7 +30,6 @@ use tidewater_ownership::{
     WriteSession,
 };
 use tidewater_transport::ClientCertProof;
-use tidewater_version::Version;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -281,8 +280,6 @@ impl OwnerProxy {
         };
         if owner.host == *context.name() {
             return seat.ask(&*self.host.disk(record.id)?.copy(owner.copy)?);
-        } else if !context.has_version(Version::ONE_PLAIN_WRITER) {
-            return Some(None);
         }
         self.ask_remote(seat).await
     }
@@ -293,8 +290,7 @@ impl OwnerProxy {
     /// Each question takes a new connection. So one answer serves all the writes that came before it was asked for, and none that
     /// came later, since the disk may have been detached in between.
     async fn foresee_refusal(&self, tries_left: &mut u8) -> Option<Error> {
-        let may_ask =
-            self.ticket().is_none() && self.host.context.has_version(Version::ONE_PLAIN_WRITER);
+        let may_ask = self.ticket().is_none();
         let seat = self.seat.get().filter(|_| may_ask && *tries_left > 0)?;
         let earlier_questions = self.questions.load(Ordering::SeqCst);
         let mut confirmed = self.asking.lock().await;
@@ -575,9 +571,8 @@ impl OwnerProxy {
             has_write: Arc::strong_count(&self.writes) > 1,
         };
         let ticket = self.ticket();
-        let seat = (self.seat.get()).filter(|_| context.has_version(Version::ONE_PLAIN_WRITER));
         let request = match self.plain_guest.get() {
-            _ if let Some(seat) = seat => PeerRequest::RelayFrom {
+            _ if let Some(seat) = self.seat.get() => PeerRequest::RelayFrom {
                 session,
                 cert_proof,
                 standing,

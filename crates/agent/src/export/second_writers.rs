@@ -20,7 +20,6 @@ use tidewater_ownership::{
     ClientAddress, CopyLocation, Epoch, HandoffAbort, HostName, PlainClient, PlainPeriod,
     PlainWriter, Rivalry, Ticket, Tickets, WRITER_LINGER,
 };
-use tidewater_version::Version;
 use tokio::sync::{OnceCell, OwnedMutexGuard};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -264,9 +263,6 @@ async fn tell(
     to: &CopyLocation,
     request: PeerRequest,
 ) -> Result<(), HandoffAbort> {
-    if !copy.context.has_version(Version::ONE_PLAIN_WRITER) {
-        return Ok(());
-    }
     let hello = PeerHello {
         disk: copy.volume.identity().disk,
         copy: to.copy,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{ClientAddress, PlainClient, Ticket};
 use tidewater_transport::{Connection, Identity};
+use tidewater_version::Version;
 
 use crate::copy::{LocalCopy, LocalRole};
 use crate::export::second_writers::Seat;
@@ -19,7 +20,7 @@ use crate::threads;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Relay {
     pub standing: Standing,
-    /// It is not sent until the cluster's upgrade is finished.
+    /// An agent of version 12 does not send it until a controller has told it the cluster's version.
     pub address: Option<ClientAddress>,
     pub has_written: bool,
     pub ticket: Option<Ticket>,
@@ -74,14 +75,16 @@ pub(super) async fn forward(
     let device = OwnCopy::new(Arc::clone(&copy), requester);
     let size_bytes = copy.volume.size_bytes();
     let response = match device.note_reverts() {
-        0 => PeerResponse::Forward {
+        reverts @ 1.. if Version(connection.agreed_version) >= Version::ADDITIONS => {
+            PeerResponse::ForwardReverted {
+                no_loss_since,
+                size_bytes,
+                reverts,
+            }
+        }
+        _ => PeerResponse::Forward {
             no_loss_since,
             size_bytes,
-        },
-        reverts => PeerResponse::ForwardReverted {
-            no_loss_since,
-            size_bytes,
-            reverts,
         },
     };
     if let Some(Relay {

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// How a rollout finds a bad patch before that has spread. None of this can be chosen until `upgrade finish` has been run.
+/// How a rollout finds a bad patch before that has spread.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Safeguards {

@@ -245,10 +245,9 @@ impl RegistryUpdate {
         }
         self = (self.expect(&record.id, Some(read))).taking_room_if(needs_more_room(read, &record));
         let edit = match record.is_gone() {
-            true => self.delete::<DiskRecord>(&record.id).put(
-                &record.id,
-                &Tombstone::of(&record, catalog.cluster_version()),
-            ),
+            true => self
+                .delete::<DiskRecord>(&record.id)
+                .put(&record.id, &Tombstone::of(&record)),
             false => self.put(&record.id, &record),
         };
         Ok((edit, record))

@@ -136,9 +136,9 @@ impl Tombstone {
     /// known to belong to a deleted disk. Ninety days is a judgement.
     pub const KEPT_FOR: jiff::SignedDuration = jiff::SignedDuration::from_hours(90 * 24);
 
-    pub fn of(record: &DiskRecord, cluster_version: Version) -> Self {
+    pub fn of(record: &DiskRecord) -> Self {
         // A disk that was listed under its spare name has had another.
-        let is_named = cluster_version >= Version::NAMED_TOMBSTONES && !is_renamed(record);
+        let is_named = !is_renamed(record);
         let last_owner = (record.owner.copy, record.owner_since);
         Self {
             at: Timestamp::now(),

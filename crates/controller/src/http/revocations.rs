@@ -11,7 +11,6 @@ use tidewater_ownership::{DiskName, HostName};
 use tidewater_policy::disks;
 use tidewater_registry::Inspection;
 use tidewater_transport::{Identity, Role, filed_under};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
@@ -254,7 +253,7 @@ fn decide(
     revocation.serials.extend(request.serials.iter().cloned());
     if request.every_certificate {
         revocation.at_unix_seconds = revocation.at_unix_seconds.max(now_unix_seconds);
-        if role.has_series() && cluster.catalog.cluster_version() >= Version::BARRED_NAMES {
+        if role.has_series() {
             revocation.series = Some(revocation.series.unwrap_or(0).saturating_add(1));
             revocation.admitted.clear();
         }

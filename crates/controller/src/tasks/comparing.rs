@@ -7,6 +7,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use tidewater_api::agent::HostTask;
 use tidewater_cluster::Cluster;
 use tidewater_cluster::store::RegistryUpdate;
 use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName, MoveId};
@@ -126,7 +127,10 @@ impl<'a> Comparison<'a> {
             let count = running.entry(self.owner.clone()).or_default();
             if *count < COMPARISONS_PER_OWNER_MAX {
                 *count += 1;
-                let task = controller.read(|it| comparison::task(it, self.disk, false));
+                let task = HostTask::Audit {
+                    disk: self.disk,
+                    is_hurried: false,
+                };
                 self.task = HostTaskHandle::new(controller, &self.owner, task);
             }
         }

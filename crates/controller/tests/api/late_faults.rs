@@ -5,12 +5,10 @@ use std::time::{Duration, Instant};
 use jiff::Timestamp;
 use tidewater_api::*;
 use tidewater_ownership::{DriveId, HostName};
-use tidewater_version::Version;
 
 use crate::bad_patches::identify;
-use crate::cluster::{Cluster, Kind, assert_refused, patiently, until};
-use crate::rollouts::{host_in, start};
-use crate::upgrades::set_cluster_version;
+use crate::cluster::{Cluster, Kind, patiently, until};
+use crate::rollouts::host_in;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
@@ -203,45 +201,4 @@ late_faults! {
     a_host_that_reboots_again_halts_its_wave: Reboot, "rebooted again";
     a_drive_that_goes_late_halts_its_wave: LostDrive, "one of its drives";
     a_check_that_fails_late_halts_its_wave: FailedCheck, "its check says no";
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_that_is_being_upgraded_soaks_by_default_and_stores_nothing_new() {
-    patiently(async {
-        let mut cluster = Cluster::start(Kind::Embedded).await;
-        cluster.flags.push("--soak=10m".to_owned());
-        set_cluster_version(&cluster, Version::FIRST).await;
-        cluster.replace_leader().await;
-        restart(&mut cluster, "ash", 1, 1).await;
-        restart(&mut cluster, "birch", 1, 1).await;
-        let id = start(&cluster, &["ash", "birch"], RolloutOptions::default()).await;
-        let canary = patch_until(&cluster, &id, 1).await;
-
-        cluster.replace_leader().await;
-        let waits = async || {
-            host_in(&cluster, &id, RolloutHostState::Draining)
-                .await
-                .blocked_by
-        };
-        until(async || {
-            waits()
-                .await
-                .filter(|why| why.contains("wave 1 soaks until"))
-        })
-        .await;
-        // Even this leader's own default could not be promised, since the next may have another.
-        for seconds in [0.0, 5.0, 600.0] {
-            assert_refused(set_soak(&cluster, &id, seconds).await, "upgrade finish");
-        }
-        let backup = cluster.backup().await.to_string();
-        assert!(backup.contains(&id) && !backup.contains("safeguards"));
-        let turn = cluster
-            .registry
-            .get(&format!("turn/{id}/{}", canary.name))
-            .await;
-        let turn: serde_json::Value =
-            serde_json::from_slice(&turn.unwrap().unwrap().value).unwrap();
-        assert!(turn["stage"] == "Done" && turn["boot"].is_null());
-    })
-    .await;
 }

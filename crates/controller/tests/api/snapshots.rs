@@ -2,11 +2,10 @@
 
 use tidewater_api::*;
 use tidewater_ownership::{Origin, Role, SNAPSHOTS_MAX, SnapshotId};
-use tidewater_version::Version;
 
 use crate::agent::{ALLOCATED_BYTES, SNAPSHOT_BYTES};
 use crate::cluster::{Cluster, assert_refused, name, until};
-use crate::upgrades::{edit_entry, set_cluster_version};
+use crate::upgrades::edit_entry;
 
 on_both_registries! {
     a_vms_snapshot_is_taken_listed_and_deleted_as_one,
@@ -24,7 +23,6 @@ on_both_registries! {
     a_disk_with_all_its_snapshots_still_moves,
     a_vm_gets_no_more_snapshots_than_one_transaction_can_store,
     claims_that_are_too_large_together_win_one_by_one,
-    no_snapshot_is_stored_until_the_upgrade_is_finished,
     a_standby_is_replaced_only_once_its_replacement_has_the_snapshots,
     a_standby_has_room_promised_for_the_snapshots_that_it_lacks,
     a_snapshot_that_only_a_forgotten_standby_holds_is_listed_again,
@@ -458,16 +456,6 @@ async fn claims_that_are_too_large_together_win_one_by_one(mut cluster: Cluster)
                 .won
         );
     }
-}
-
-async fn no_snapshot_is_stored_until_the_upgrade_is_finished(mut cluster: Cluster) {
-    cluster.create("db", "ash").await;
-    set_cluster_version(&cluster, Version::FIRST).await;
-    cluster.replace_leader().await;
-    let refusal = cluster.client.create_snapshot(&of("db", "monday")).await;
-    assert_refused(refusal, "upgrade finish");
-    let stored = serde_json::json!(cluster.record("db").await);
-    assert_eq!(stored.get("snapshots"), None);
 }
 
 async fn a_standby_is_replaced_only_once_its_replacement_has_the_snapshots(cluster: Cluster) {

@@ -25,7 +25,7 @@ on_both_registries!(
     a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
     a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are,
     an_old_registry_is_taken_over_only_once_no_old_daemon_is_heard,
-    agents_of_versions_before_11_are_refused,
+    agents_of_versions_before_12_are_refused,
     a_running_controller_stops_when_the_version_rises_past_it,
     a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored,
     a_caller_two_versions_away_and_an_unknown_option_are_refused,
@@ -272,7 +272,7 @@ async fn a_registry_and_a_backup_of_version_8_are_refused_and_stay_as_they_are(
         Vec::from_iter(stored.map(|entry| (entry.key, entry.value, entry.version)))
     };
     let before = contents().await;
-    let advice = "Run version 11 everywhere first, and then `tidewater upgrade finish`";
+    let advice = "Run version 12 everywhere first, and then `tidewater upgrade finish`";
     let refusal = error_of_controller(&cluster, async {}).await;
     assert!(refusal.contains(advice), "{refusal}");
     assert_eq!(contents().await, before);
@@ -323,14 +323,14 @@ async fn an_old_registry_is_taken_over_only_once_no_old_daemon_is_heard(mut clus
     assert_eq!(cluster.until_served_by("db", "ash").await.id, disk.id);
 }
 
-async fn agents_of_versions_before_11_are_refused(cluster: Cluster) {
+async fn agents_of_versions_before_12_are_refused(cluster: Cluster) {
     set_cluster_version(&cluster, PREVIOUS).await;
     let version = async || Some(cluster.client.upgrade().await.ok()?.cluster_version);
     until(async || version().await.filter(|it| *it == PREVIOUS)).await;
     for (host, version, advice) in [
-        ("ash", Version(8), "Run version 11 everywhere first"),
-        ("birch", Version(9), "Run version 11 everywhere first"),
-        ("aspen", Version(10), "Run version 11 everywhere first"),
+        ("ash", Version(8), "Run version 12 everywhere first"),
+        ("birch", Version(9), "Run version 12 everywhere first"),
+        ("aspen", Version(11), "Run version 12 everywhere first"),
     ] {
         let agent = &cluster.agents[host];
         agent.script(move |report| (report.protocol_version, report.agent) = (version, None));

@@ -33,9 +33,8 @@ use std::collections::BTreeSet;
 use jiff::Timestamp;
 use tidewater_cluster::fleet::Seconds;
 use tidewater_cluster::store::{FailoverEntry, FailoverStage, RegistryUpdate};
-use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_cluster::{ApiResult, Cluster};
 use tidewater_ownership::HostName;
-use tidewater_version::Version;
 
 pub(crate) use self::choice::{Choice, Group, Obstacle, choose, groups, obstacle};
 pub(crate) use self::loss::estimate;
@@ -80,13 +79,6 @@ pub fn is_foreseeable(cluster: &Cluster, host: &HostName, asked_at: Seconds) -> 
 /// The update that orders the failover of `host`. If an earlier order is still active, its groups carry
 /// on under the new one, except that those which have ended or only wait, and depend on the host, are tried again.
 pub fn order(cluster: &Cluster, host: &HostName, terms: Terms) -> ApiResult<RegistryUpdate> {
-    if matches!(terms, Terms::Losing(_))
-        && cluster.catalog.cluster_version() < Version::ACCEPTED_LOSSES
-    {
-        return Err(ApiError::conflict(
-            "--accept-loss needs `tidewater upgrade finish`. Until then, use `tidewater disk recover`",
-        ));
-    }
     let earlier = cluster.catalog.failovers.get(host);
     let active = earlier.filter(|earlier| earlier.is_active());
     let untaken = groups(cluster, host)

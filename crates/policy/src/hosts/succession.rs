@@ -12,18 +12,14 @@ use tidewater_cluster::Cluster;
 use tidewater_cluster::store::{HostEntry, RegistryUpdate, Waiver, revocation_id};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Identity, Role};
-use tidewater_version::Version;
 
 use crate::reminders::proven_standing;
 
 /// What takes the place of the `entry` of a host that is removed now.
-pub fn removal_waiver(cluster: &Cluster, entry: &HostEntry) -> Waiver {
-    match cluster.catalog.cluster_version() >= Version::DATED_REMOVALS {
-        true => Waiver::RemovedAt {
-            unix_seconds: tidewater_cluster::clock::unix_seconds(),
-            tenure: entry.tenure,
-        },
-        false => (entry.tenure).map_or(Waiver::Removed, Waiver::RemovedWithTenure),
+pub fn removal_waiver(entry: &HostEntry) -> Waiver {
+    Waiver::RemovedAt {
+        unix_seconds: tidewater_cluster::clock::unix_seconds(),
+        tenure: entry.tenure,
     }
 }
 

@@ -5,7 +5,6 @@ use tidewater_api::libvirt::NOT_CATCHING_UP;
 use tidewater_cluster::Cluster;
 use tidewater_cluster::fleet::{Seconds, VACANT_SECONDS_MAX};
 use tidewater_ownership::{DiskRecord, HostName};
-use tidewater_version::Version;
 
 use crate::facts::guests::has_guest;
 use crate::facts::machines;
@@ -42,8 +41,7 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
         };
         firing.about_disk(AlertKind::GuestFailing, record, host, message);
     }
-    let is_known = cluster.catalog.cluster_version() >= Version::ONE_PLAIN_WRITER;
-    for (disk, (first, second)) in status.second_writers.iter().filter(|_| is_known) {
+    for (disk, (first, second)) in &status.second_writers {
         if let Some(record) = record_of(disk) {
             let message = format!(
                 "{first} has written to {disk}, so the writes of {second} wait or fail. If a VM was started twice, \

@@ -16,7 +16,6 @@ use tidewater_cluster::fleet::{
     AlertKey, FRESH_SECONDS, HEARING_SECONDS, OVERDUE_SECONDS, SilentGroup, SilentGroups,
 };
 use tidewater_ownership::HostName;
-use tidewater_version::Version;
 
 use super::{check_hosts, check_standbys};
 use crate::firing::Firing;
@@ -39,9 +38,6 @@ pub struct Silences {
 impl Silences {
     /// Goes on with the groups whose alerts are firing, and sorts the hosts that have fallen silent since.
     pub fn find(cluster: &Cluster) -> Self {
-        if cluster.catalog.cluster_version() < Version::SILENT_GROUPS {
-            return Self::default();
-        }
         let now = cluster.now;
         let has_own_alert = |host: &HostName| {
             (cluster.fleet.alerts).contains_key(&(AlertKind::HostDown, None, Some(host.clone())))

@@ -7,11 +7,10 @@
 //! `journal/bugs/finding-23-promotion-of-a-damaged-standby.md` has the reasons and the cost.
 
 use tidewater_api::EvacuationState;
-use tidewater_api::agent::{HostTask, Verified};
+use tidewater_api::agent::Verified;
 use tidewater_cluster::Cluster;
 use tidewater_cluster::store::{Intent, RegistryUpdate, Versioned};
-use tidewater_ownership::{Change, CopyLocation, Difference, DiskId, DiskRecord, HostName, Move};
-use tidewater_version::Version;
+use tidewater_ownership::{Change, CopyLocation, Difference, DiskRecord, HostName, Move};
 
 use crate::disks::revise_within;
 use crate::intents;
@@ -52,14 +51,6 @@ pub fn awaiting<'a>(cluster: &Cluster, record: &'a DiskRecord) -> Option<&'a Mov
         && record.expect_equal_after_handoff(&job.to).is_ok()
         && cluster.waiting(record).is_none();
     is_wanted.then_some(job)
-}
-
-/// The task by which an owner checks the standby of `disk`. If an operator waits for it, it `is_hurried`.
-pub fn task(cluster: &Cluster, disk: DiskId, is_hurried: bool) -> HostTask {
-    match cluster.catalog.cluster_version() >= Version::AUDITS {
-        true => HostTask::Audit { disk, is_hurried },
-        false => HostTask::Verify(disk),
-    }
 }
 
 /// What the owner's `result` shows about `standby`, or else why it shows nothing.

@@ -9,7 +9,6 @@ use tidewater_cluster::store::Producer;
 use tidewater_cluster::store::rollouts::{Stage, Stored};
 use tidewater_cluster::{Cluster, clock};
 use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, HostName, Move};
-use tidewater_version::Version;
 
 use crate::facts::standbys;
 
@@ -49,9 +48,7 @@ impl Foreseen {
 /// out, because it waits for those copies and not for audits.
 pub fn foreseen(cluster: &Cluster) -> Vec<Foreseen> {
     let is_wanted = |rollout: &Stored| {
-        rollout.entry.state == RolloutState::Running
-            && rollout.entry.options.keep_standbys
-            && cluster.catalog.cluster_version() >= Version::AUDITS
+        rollout.entry.state == RolloutState::Running && rollout.entry.options.keep_standbys
     };
     let mut all = Vec::new();
     for rollout in cluster.catalog.rollouts.active().filter(is_wanted) {

@@ -10,7 +10,6 @@ use tidewater_cluster::store::HostEntry;
 use tidewater_cluster::store::rollouts::{Baseline, Stage, Stored, Turn};
 use tidewater_cluster::{Cluster, missing_drives, owner_flaw, reported_drives};
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
-use tidewater_version::Version;
 
 use super::machine::{Draft, Facts, Knowledge, Sign, Surroundings, Symptom, TURNS_PER_STEP_MAX};
 use crate::facts::standbys;
@@ -44,7 +43,6 @@ pub fn draft<'a>(cluster: &Cluster<'a>, rollout: Stored<'a>) -> Draft<'a> {
     });
     Draft::new(rollout, Timestamp::now()).knowing(Knowledge {
         default_soak: cluster.soak,
-        may_store_soaks: cluster.catalog.cluster_version() >= Version::ROLLOUT_SAFEGUARDS,
         surroundings: Some(Box::new(*cluster)),
         signs: signs.collect(),
     })
@@ -92,7 +90,7 @@ fn illness(cluster: &Cluster, host: &HostName, entry: &HostEntry, turn: &Turn) -
 
 fn storable_boot(cluster: &Cluster, host: &HostName) -> Option<u64> {
     let boot = cluster.host_status(host)?.agent.as_ref()?.boot;
-    (boot != 0 && cluster.catalog.cluster_version() >= Version::ROLLOUT_SAFEGUARDS).then_some(boot)
+    (boot != 0).then_some(boot)
 }
 
 pub fn facts(cluster: &Cluster, rollout: Stored, host: &HostName) -> Facts {

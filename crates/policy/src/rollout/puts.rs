@@ -11,7 +11,6 @@ use tidewater_cluster::Cluster;
 use tidewater_cluster::store::rollouts::{JourneyEntry, Stored, journey_id};
 use tidewater_cluster::store::{Group, Intent, Producer, Put, RegistryUpdate, Wish};
 use tidewater_ownership::{DiskRecord, HostName};
-use tidewater_version::Version;
 
 use super::machine::Draft;
 use super::update;
@@ -189,8 +188,7 @@ pub(crate) fn is_round_trip(cluster: &Cluster, intent: &Intent, record: &DiskRec
         let journey = rollout.parts.journeys.get(&put.group);
         rollout.entry.options.returns && journey.is_some_and(|it| it.home == record.owner.host)
     };
-    cluster.catalog.cluster_version() >= Version::AUDITS
-        && cluster.catalog.rollouts.get(id).is_ok_and(will_return)
+    cluster.catalog.rollouts.get(id).is_ok_and(will_return)
 }
 
 /// Whether the intents are paused, or are gone together with their moves, if the rollout's state asks for that.

@@ -10,7 +10,6 @@ use tidewater_cluster::store::{HostEntry, RegistryUpdate};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
-use tidewater_version::Version;
 
 use super::machine::{Draft, soak_of};
 use super::stops::next_stop;
@@ -52,7 +51,7 @@ pub fn propose(
         safeguards: request.safeguards.clone(),
         ..RolloutEntry::new(id, options, author, Timestamp::now())
     };
-    entry.safeguards = storable_safeguards(cluster, &entry, request.dry_run)?;
+    entry.safeguards = checked_safeguards(cluster, &entry)?;
     Ok((entry, Roster(hosts)))
 }
 
@@ -60,17 +59,12 @@ pub fn propose(
 pub fn set_limits(cluster: &Cluster, draft: &mut Draft, request: &SetRollout) -> ApiResult<()> {
     draft.set_limits(request)?;
     expect_places(&draft.entry.options)?;
-    draft.entry.safeguards = storable_safeguards(cluster, &draft.entry, false)?;
+    draft.entry.safeguards = checked_safeguards(cluster, &draft.entry)?;
     Ok(())
 }
 
-/// The safeguards of `entry`, with its soak spelled out. The previous release would stop at any, so a cluster that may still have
-/// it stores none, and each leader applies its own default. Such a cluster can therefore promise no soak, even of that length.
-fn storable_safeguards(
-    cluster: &Cluster,
-    entry: &RolloutEntry,
-    is_dry_run: bool,
-) -> ApiResult<Safeguards> {
+/// The safeguards of `entry`, with its soak spelled out.
+fn checked_safeguards(cluster: &Cluster, entry: &RolloutEntry) -> ApiResult<Safeguards> {
     let asked = &entry.safeguards;
     if asked.max_out_per_rack == Some(0) {
         return Err(ApiError::invalid("--max-out-per-rack must be at least 1"));
@@ -81,25 +75,10 @@ fn storable_safeguards(
             "a rollout has at most {WAVES_MAX} waves"
         )));
     }
-    let soak = soak_of(entry, cluster.soak);
-    let with_soak = |soak_seconds| Safeguards {
-        soak_seconds,
+    Ok(Safeguards {
+        soak_seconds: Some(soak_of(entry, cluster.soak).as_secs_f64()),
         ..asked.clone()
-    };
-    let is_moot = asked.soak_seconds.is_none()
-        || (soak.is_zero() && cluster.soak.is_zero())
-        || entry.options.canary == 0;
-    if is_dry_run || cluster.catalog.cluster_version() >= Version::ROLLOUT_SAFEGUARDS {
-        Ok(with_soak(Some(soak.as_secs_f64())))
-    } else if is_moot && with_soak(None).is_default() {
-        Ok(Safeguards::default())
-    } else {
-        Err(ApiError::conflict(format!(
-            "--waves, --soak, --check, --migrate and --max-out-per-rack need `tidewater upgrade finish`. Until then the canaries \
-             soak for the controller's --soak of {:#}, unless you give --canary 0",
-            cluster.soak
-        )))
-    }
+    })
 }
 
 fn expect_places(options: &RolloutOptions) -> ApiResult<()> {

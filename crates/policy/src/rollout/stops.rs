@@ -16,7 +16,6 @@ use tidewater_cluster::Cluster;
 use tidewater_cluster::store::rollouts::{RolloutEntry, Stage, Stored, Turn, turn_id};
 use tidewater_cluster::store::{Catalog, Entry, RegistryUpdate};
 use tidewater_ownership::HostName;
-use tidewater_version::Version;
 
 use super::machine::{Draft, TURNS_PER_STEP_MAX};
 use super::{puts, update};
@@ -34,8 +33,7 @@ pub(super) fn is_patched(stage: Stage) -> bool {
 
 fn number_for(catalog: &Catalog, host: &HostName) -> u64 {
     let mut unfinished = (catalog.rollouts.all()).filter(|it| !it.entry.state.is_final());
-    let is_patched = catalog.cluster_version() >= Version::REMEMBERED_PATCHES
-        && unfinished.any(|it| is_patched(it.turn(host).stage));
+    let is_patched = unfinished.any(|it| is_patched(it.turn(host).stage));
     catalog.rollouts.last_stop() + u64::from(is_patched)
 }
 

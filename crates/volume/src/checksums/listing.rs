@@ -75,7 +75,7 @@ impl Checksums {
     }
 
     fn begin_listing(&self, records: Listing) -> io::Result<()> {
-        self.image()?.take_newest_format()?;
+        self.image()?.take_stamped_format()?;
         let settling = self.settling.lock();
         let mut state = self.state.lock();
         state.listings.next = Some(records);

@@ -97,6 +97,10 @@ impl History {
             }
             _ => return,
         };
+        // The previous release leaves the file's contents as they are when it has a new doubt.
+        if !self.patience.state.has_newest_format() {
+            return;
+        }
         let stored = reuse_or_create(&*self.directory, Path::new(DOUBT_FILE))
             .and_then(|file| file.write_at(&[&bytes], 0).and_then(|()| file.sync()));
         if let Err(error) = stored {

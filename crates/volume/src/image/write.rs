@@ -206,7 +206,7 @@ impl Image {
             return Ok(None);
         };
         sums.make_room().await?;
-        let may_list = self.state.as_ref().is_some_and(|it| it.has_newest_format());
+        let may_list = self.state.as_ref().is_some_and(|it| it.allows_stamps());
         match records.filter(|_| may_list) {
             Some(records) => sums.intend_listed(writes, records).await.map(Some),
             None if opens_regions => sums.open_regions(writes, is_copy).await.map(|()| None),

@@ -24,7 +24,7 @@ pub(crate) enum Hashing {
 impl Hashing {
     /// Returns the best way for the copy that has this `state`.
     pub(crate) fn for_copy(state: &StateFile) -> Self {
-        match state.is_newest_format_stored() {
+        match state.has_stored_format(tidewater_version::FILE_FORMAT_STAMPS) {
             true => Self::Once,
             false => Self::Apart,
         }

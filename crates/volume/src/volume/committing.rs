@@ -83,7 +83,7 @@ impl Volume {
     pub(crate) fn count_flush(self: &Arc<Self>) {
         self.flushes.fetch_add(1, Relaxed);
         // Without stamps a log would cost each commit a second flush.
-        if !self.state.has_newest_format() {
+        if !self.state.allows_stamps() {
             return;
         }
         let (commits, written_bytes) = (&self.commits, self.written_bytes.load(Relaxed));

@@ -530,7 +530,12 @@ impl Volume {
     /// Lets the copy's files take layouts that the previous release refuses. Call this once no host can go back to that.
     /// It never waits for I/O.
     pub fn allow_newest_format(&self) {
-        self.state.allow_newest_format();
+        self.state.allow_format(tidewater_version::FILE_FORMAT);
+    }
+
+    /// Lets the copy's files take the layouts of the previous release, which those before it refuse. It never waits for I/O.
+    pub fn allow_previous_format(&self) {
+        (self.state).allow_format(tidewater_version::FILE_FORMAT_STAMPS);
     }
 
     /// Makes one small durable write that changes nothing, so that the caller can time this copy's drive. It blocks.

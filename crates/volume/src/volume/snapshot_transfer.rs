@@ -270,7 +270,9 @@ impl SnapshotReceiver {
         )?;
         volume.restore_snapshots()?;
         volume.image.history().merge_if_crowded(&volume.image);
-        volume.state.raise_format(tidewater_version::FILE_FORMAT)?;
+        volume
+            .state
+            .raise_format(tidewater_version::FILE_FORMAT_STAMPS)?;
         let (mut state, doubt_count) =
             (AnchorState::default(), volume.image.history().doubt_count());
         let anchor = match offer.anchor.map(Holder::Snapshot) {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use tidewater_ownership::{Snapshot, SnapshotId};
-use tidewater_version::FILE_FORMAT;
+use tidewater_version::FILE_FORMAT_STAMPS;
 
 use super::Volume;
 use crate::error::VolumeError;
@@ -114,7 +114,7 @@ impl Volume {
         let mut notes = self.snapshot_notes.kept.lock().clone();
         notes.retain(|it| it.id != snapshot.id);
         notes.push(snapshot);
-        self.state.raise_format(FILE_FORMAT)?;
+        self.state.raise_format(FILE_FORMAT_STAMPS)?;
         self.write_snapshot_notes(&notes)?;
         keep(holder)?;
         *self.snapshot_notes.kept.lock() = notes;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_bitmap::Packer;
 use tidewater_ownership::{BACKUPS_MAX, BackupId, BackupName};
-use tidewater_version::FILE_FORMAT;
+use tidewater_version::FILE_FORMAT_STAMPS;
 
 use super::{ChangedBlocks, Volume};
 use crate::error::{Corruption, VolumeError};
@@ -72,7 +72,7 @@ impl Volume {
         if holders.contains(&Holder::Backup(id)) {
             return Err(VolumeError::ChangeRecordExists.into());
         }
-        self.state.raise_format(FILE_FORMAT)?;
+        self.state.raise_format(FILE_FORMAT_STAMPS)?;
         files.retain(|_, it| holders.contains(&Holder::Backup(*it)) || *it == id);
         let own = files
             .iter()

@@ -14,7 +14,7 @@ use tidewater_rig::{
 
 use crate::drives::{import, on_two_file_systems, restart_with};
 use crate::harness::{ClusterExt, MIB, run_scenario};
-use crate::in_place::{put_in_place, three_old_hosts, upgrade_all_but_ash};
+use crate::in_place::{finish_without_ash, put_in_place, three_old_hosts, upgrade_all_but_ash};
 use crate::kept_copies::write_mark;
 
 /// These are more disks than an agent starts at once on one drive.
@@ -209,8 +209,9 @@ fn stop_a_thread(cluster: &Cluster, _: &Path) -> Result<()> {
 fn a_host_with_one_drive_starts_its_disks_while_imported_images_cannot_be_opened() -> Result<()> {
     with_imports(|cluster, _| {
         let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
-        controller.kill();
         ash.kill();
+        finish_without_ash(cluster)?;
+        controller.kill();
         hang_drive(cluster)?;
         controller.start()?;
         ash.start()?;

@@ -1,6 +1,7 @@
 //! Disks that version 9 imported in place, which get images of their own as this version opens them.
 //!
-//! The previous release still serves such a file, so these tests begin on that.
+//! Version 11 is the last that serves such a file, so these tests begin on that. The host of the file is down while its
+//! cluster finishes the next upgrade, and comes back with this version.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -11,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::{
     Builder, Cluster, FileSystem, PowerLoss, Role, Run, StandbyState, TIMEOUT, built_binary,
-    have_root, previous_binary, wait_for, wait_until,
+    have_root, previous_binary, version_11_binary, wait_for, wait_until,
 };
 use tidewater_volume::storage::{LocalDirectory, Slot};
 use tidewater_volume::{IDENTITY_FILE, Identity, Volume};
@@ -19,7 +20,7 @@ use tidewater_volume::{IDENTITY_FILE, Identity, Volume};
 use crate::harness::{ClusterExt, MIB, run_scenario};
 use crate::imports::{import, open_in_qemu, write_with_qemu};
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
-use crate::upgrades::{NEW, run_as};
+use crate::upgrades::{NEW, OLD, run_as};
 
 /// The points at which a migration can be interrupted, in their order.
 const STEPS: [&str; 4] = [
@@ -29,10 +30,10 @@ const STEPS: [&str; 4] = [
     "migration-before-fingerprint",
 ];
 
-/// Like [`crate::harness::three_hosts`], with a previous release that leaves imported files in place.
+/// Like [`crate::harness::three_hosts`], with a release that leaves imported files in place.
 pub(crate) fn three_old_hosts() -> Result<Builder> {
     let builder =
-        Cluster::builder(previous_binary()?).env(Role::Agent, "TIDEWATER_HOLD_AT", "own-image");
+        Cluster::builder(version_11_binary()?).env(Role::Agent, "TIDEWATER_HOLD_AT", "own-image");
     Ok(builder
         .host("ash", "north")
         .host("birch", "north")
@@ -74,16 +75,36 @@ fn await_serving(cluster: &Cluster, disk: &str) -> Result<()> {
     })
 }
 
-/// Upgrades every daemon but the agent of ash, which gets this version when it next starts.
+/// Gives every daemon but the agent of ash the last release. That agent gets this version when it next starts, which it can
+/// only after [`finish_without_ash`].
 pub(crate) fn upgrade_all_but_ash(cluster: &Cluster) -> Result<()> {
-    cluster.cli().install(&built_binary()?);
+    cluster.cli().install(&previous_binary()?);
     for node in (cluster.with_role(Role::Controller)).chain(cluster.with_role(Role::Agent)) {
         match node.name() {
             "ash" => node.install(&built_binary()?),
-            _ => run_as(cluster, node, NEW)?,
+            _ => run_as(cluster, node, OLD)?,
         }
     }
     Ok(())
+}
+
+/// Finishes the upgrade to the last release while ash is down, and gives the controller this version.
+pub(crate) fn finish_without_ash(cluster: &Cluster) -> Result<()> {
+    wait_for("ash to be left behind", TIMEOUT, || {
+        cluster.operate("upgrade finish --skip-down-hosts")
+    })?;
+    let controller = cluster.node("controller-0");
+    ensure!(controller.stop()?.success());
+    controller.install(&built_binary()?);
+    cluster.cli().install(&built_binary()?);
+    controller.start()
+}
+
+/// Starts the agent of ash with this version for the first time. The old one is killed, if it still runs.
+pub(crate) fn start_new_ash(cluster: &Cluster) -> Result<()> {
+    cluster.node("ash").kill();
+    finish_without_ash(cluster)?;
+    cluster.node("ash").start()
 }
 
 fn layout() -> Layout {
@@ -133,7 +154,7 @@ fn upgrade_ash_until(cluster: &Cluster, step: &str) -> Result<()> {
     let ash = cluster.node("ash");
     ensure!(ash.stop()?.success());
     ash.stall_at(step, 10 * TIMEOUT)?;
-    ash.start()?;
+    start_new_ash(cluster)?;
     wait_until(step, TIMEOUT, || Ok(!ash.is_stall_pending(step)))
 }
 
@@ -198,7 +219,7 @@ fn a_migration_outlasts_a_crash_at_each_step_and_loses_no_acknowledged_write() -
             let mut writing = guest.start(&uri, Pattern::Random)?;
             ash.kill();
             ash.stall_at(step, TIMEOUT)?;
-            ash.start()?;
+            start_new_ash(cluster)?;
             wait_until(step, TIMEOUT, || Ok(!ash.is_stall_pending(step)))?;
             ash.kill();
             ash.start()?;
@@ -226,7 +247,7 @@ fn a_migration_from_another_volume_outlasts_a_power_cut_at_each_step() -> Result
             let ash = cluster.node("ash");
             match step {
                 Some(step) => upgrade_ash_until(cluster, step)?,
-                None => ash.restart().and_then(|()| await_own_image(cluster))?,
+                None => start_new_ash(cluster).and_then(|()| await_own_image(cluster))?,
             }
             ash.cut_power(PowerLoss::Total)?;
             ash.start()?;
@@ -259,7 +280,7 @@ fn a_file_waits_until_a_tenth_of_the_drive_stays_free_or_its_standby_is_promoted
             Command::new("fallocate").arg(room).arg(&file).run()?;
             ash.fill_file_system()?;
             fs::remove_file(file)?;
-            ash.restart()?;
+            start_new_ash(cluster)?;
             await_alert(cluster, "copy_error", "MiB free")?;
             assert_eq!(cluster.image("db", "ash")?, path);
 
@@ -351,7 +372,7 @@ fn a_migration_keeps_the_change_record_of_a_backup() -> Result<()> {
         cluster.operate("backup end db --name first")?;
         write_mark(cluster, "db", "ash", 4)?;
         ensure!(cluster.node("ash").stop()?.success());
-        cluster.node("ash").start()?;
+        start_new_ash(cluster)?;
         await_own_image(cluster)?;
         assert_eq!(read_mark(cluster, "db", "ash")?, 4);
         (cluster.operate("backup begin db --name second --since first")).map(drop)
@@ -374,7 +395,7 @@ fn a_standby_in_an_imported_file_gets_its_own_image_and_can_be_promoted() -> Res
         let (path, guest) = standby_in_place(cluster)?;
         upgrade_all_but_ash(cluster)?;
         let mut writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
-        cluster.node("ash").restart()?;
+        start_new_ash(cluster)?;
         await_own_image(cluster)?;
         overwrite(&path)?;
         writing.wait_for_more()?;
@@ -391,6 +412,8 @@ fn a_file_that_its_disk_has_left_is_neither_recovered_from_nor_written_by_a_retu
         let (path, guest) = import_in_place(cluster)?;
         let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
         cluster.operate("host wait ash --safe")?;
+        ensure!(cluster.node("ash").stop()?.success());
+        finish_without_ash(cluster)?;
         run_as(cluster, cluster.node("ash"), NEW)?;
 
         cluster.operate("host uncordon ash")?;
@@ -426,6 +449,7 @@ fn a_file_that_was_reused_while_its_agent_was_down_is_not_recovered_from() -> Re
         })?;
         ash.kill();
         (File::options().write(true).open(path)?).write_all_at(b"another image", MIB / 2)?;
+        finish_without_ash(cluster)?;
         run_as(cluster, ash, NEW)?;
         wait_for("the refusal", TIMEOUT, || {
             let refusal = cluster.refusal("disk recover db --as old --from ash")?;
@@ -450,7 +474,7 @@ fn an_edit_just_after_a_crash_reaches_the_standby() -> Result<()> {
         let file = File::options().write(true).open(&path)?;
         file.write_all_at(b"an operator's own", MIB / 2)?;
         drop(file);
-        ash.start()?;
+        start_new_ash(cluster)?;
         writing.stop()?;
         ensure_standby_is_equal(cluster)
     })
@@ -476,7 +500,7 @@ fn a_file_that_was_replaced_under_the_old_agent_is_not_served() -> Result<()> {
             write_mark(cluster, disk, "ash", 2)?;
         }
         cluster.node("ash").stop()?;
-        cluster.node("ash").start()?;
+        start_new_ash(cluster)?;
         await_alert(cluster, "copy_quarantined", "of replaced on ash")?;
         await_alert(cluster, "copy_quarantined", "of renamed on ash")
     })
@@ -489,7 +513,7 @@ fn a_file_that_qemu_opened_while_the_agent_was_down_is_not_served_until_it_is_cl
         let path = empty_disk_in_place(cluster, 4 * MIB)?;
         cluster.node("ash").kill();
         let qemu = open_in_qemu(cluster, &path)?;
-        cluster.node("ash").start()?;
+        start_new_ash(cluster)?;
         await_alert(cluster, "copy_error", "QEMU has it open for writing")?;
         drop(qemu);
         write_mark(cluster, "db", "ash", 7)

@@ -14,7 +14,7 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts, with_cluster};
-use crate::in_place::{standby_in_place, three_old_hosts, upgrade_all_but_ash};
+use crate::in_place::{finish_without_ash, standby_in_place, three_old_hosts, upgrade_all_but_ash};
 
 fn layout() -> Layout {
     Layout::scattered(128 * MIB, 16 * MIB)
@@ -340,6 +340,8 @@ fn a_standby_in_an_imported_file_gives_up_its_point_if_its_directory_is_restored
         ensure_homes(cluster, "cedar", "ash", &guest)?;
 
         upgrade_all_but_ash(cluster)?;
+        ash.kill();
+        finish_without_ash(cluster)?;
         cluster.node("cedar").pause()?;
         ash.roll_back(&backup)?;
         ash.start()?;

@@ -9,7 +9,7 @@ use tidewater_device::Request;
 use tidewater_rig::{Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_for};
 
 use crate::harness::{ClusterExt, MIB, run_scenario};
-use crate::in_place::{empty_disk_in_place, three_old_hosts};
+use crate::in_place::{empty_disk_in_place, finish_without_ash, start_new_ash, three_old_hosts};
 use crate::rollbacks::{NEW, OLD, add_standby, alert, connect, read, write, write_and_flush};
 
 fn imported_image(cluster: &Cluster) -> PathBuf {
@@ -50,7 +50,7 @@ fn revert_while_stopped(cluster: &Cluster) -> Result<()> {
     flush_new_data(cluster)?;
     ash.stop()?;
     ash.roll_back_import_volume(&saved_state)?;
-    ash.start()
+    start_new_ash(cluster)
 }
 
 fn ensure_rebuilt(cluster: &Cluster) -> Result<()> {
@@ -91,7 +91,7 @@ fn a_revert_that_undoes_only_the_flushes_just_before_a_kill_is_noticed() -> Resu
         flush_new_data(cluster)?;
         ash.roll_back_import_volume(&saved_state)?;
         cluster.node("controller-0").resume()?;
-        ash.start()?;
+        start_new_ash(cluster)?;
         ensure_rebuilt(cluster)
     })
 }
@@ -108,7 +108,7 @@ fn a_reverted_image_does_not_serve_or_overwrite_its_async_standby() -> Result<()
             Ok(())
         })?;
         ash.roll_back_import_volume(&saved_state)?;
-        ash.start()?;
+        start_new_ash(cluster)?;
         ensure_quarantined(cluster)?;
         cluster.operate("disk recover db --as rescued")?;
         assert_eq!(read(cluster, "birch", "rescued")?, NEW);
@@ -145,7 +145,9 @@ fn a_reverted_image_with_no_replica_does_not_serve_even_after_another_restart() 
 fn an_image_whose_volume_is_remounted_or_loses_power_serves_again() -> Result<()> {
     for kind in [FileSystem::Ext4, FileSystem::Xfs] {
         with_imported_disk(kind, |cluster| {
-            cluster.reboot_machine("ash")?;
+            cluster.shut_down_machine("ash")?;
+            finish_without_ash(cluster)?;
+            cluster.start_machine("ash")?;
             assert_eq!(read(cluster, "ash", "db")?, OLD);
             Ok(())
         })?;
@@ -155,7 +157,7 @@ fn an_image_whose_volume_is_remounted_or_loses_power_serves_again() -> Result<()
             flush_new_data(cluster)?;
             write(&connect(cluster, "ash", "db")?, NEW)?;
             ash.cut_power(PowerLoss::Total)?;
-            ash.start()?;
+            start_new_ash(cluster)?;
             assert_eq!(read(cluster, "ash", "db")?, NEW);
             ensure!(!ash.log()?.contains("rolled back"), "it was not trusted");
             Ok(())

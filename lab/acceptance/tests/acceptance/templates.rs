@@ -1,7 +1,6 @@
 //! `disk create`, with a template to copy or without a host.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::process::Child;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -11,12 +10,9 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::image::ensure_identical;
-use tidewater_rig::{
-    Cluster, FileSystem, PowerLoss, StandbyState, TIMEOUT, have_root, wait_for, wait_until,
-};
+use tidewater_rig::{Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts, with_cluster};
-use crate::in_place::{put_in_place, three_old_hosts, upgrade_all_but_ash};
 
 /// A template of this many MiB has a counter at the start of each.
 const COUNTERS: u64 = 96;
@@ -252,55 +248,6 @@ fn a_copy_is_one_instant_although_its_template_crashes_or_moves_or_its_own_host_
             ensure_created(command)?;
             (["first", "second", "third"].iter()).try_for_each(|it| ensure_one_instant(cluster, it))
         })
-    })
-}
-
-#[test]
-fn a_copy_takes_nothing_from_an_imported_file_that_was_reused_after_a_failover() -> Result<()> {
-    const BYTES: usize = 64 << 20;
-    if !have_root() {
-        return Ok(());
-    }
-    run_scenario(three_old_hosts()?.namespaces(), |cluster| {
-        let path = cluster.node("ash").import_dir().join("base.raw");
-        fs::write(&path, vec![1; BYTES])?;
-        let shown = path.display();
-        cluster.operate(&format!("disk import base --path {shown} --host ash"))?;
-        put_in_place(cluster, &[("base", path.clone())])?;
-        // The record must say so too, as that of version 9 did.
-        let file = cluster.sandbox().path("registry.json");
-        cluster.operate(&format!("registry backup {}", file.display()))?;
-        let mut backup: serde_json::Value = serde_json::from_slice(&fs::read(&file)?)?;
-        let entries = backup["entries"].as_object_mut().into_iter().flatten();
-        for (_, record) in entries.filter(|(key, _)| key.starts_with("disk/")) {
-            let copy = &record["owner"]["copy"];
-            let import = serde_json::json!({"copy": copy, "path": path, "is_declared_raw": false});
-            record["origin"] = serde_json::json!({ "Import": import });
-        }
-        fs::write(&file, backup.to_string())?;
-        cluster.replace_registry(Some(&file))?;
-        cluster.wait_until_up()?;
-        upgrade_all_but_ash(cluster)?;
-        cluster.operate("standby add base --to cedar --sync")?;
-        (cluster.cli()).wait_for_standby("base", StandbyState::Current)?;
-
-        // The outcome must be the same if the stall ends before the failover.
-        let command = begin_and_stall(cluster, "db", "birch", 4 * STALL)?;
-        cluster.partition(&["ash"], &["cedar", "controller-0"])?;
-        wait_for("the failover", TIMEOUT, || {
-            cluster.operate("standby promote base")
-        })?;
-        let file = fs::File::options().write(true).open(&path)?;
-        let last = BYTES as u64 - 4096;
-        file.write_all_at(&[2; 4096], last)?;
-
-        ensure_created(command)?;
-        let copy = Connection::open(&cluster.node("birch").follow_uri("db"))?;
-        ensure!(
-            copy.read(last, 4096)?[..] == [1; 4096],
-            "it has the other program's bytes"
-        );
-        Ok(())
     })
 }
 

@@ -8,7 +8,7 @@ use tidewater_acceptance::{Guest, Layout, Pattern};
 use tidewater_rig::{MoveState, Role, TIMEOUT, wait_until};
 
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, with_cluster};
-use crate::in_place::{empty_disk_in_place, three_old_hosts};
+use crate::in_place::{empty_disk_in_place, start_new_ash, three_old_hosts};
 
 #[test]
 fn a_stalled_destination_does_not_hold_the_guest() -> Result<()> {
@@ -63,7 +63,7 @@ fn stale_and_abandoned_copies_expire_but_an_imported_image_stays() -> Result<()>
             let imported = empty_disk_in_place(cluster, GIB)?;
             let uri = cluster.node("ash").copy_uri("db");
             let guest = Guest::install(Layout::scattered(GIB, 8 * MIB), &uri)?;
-            cluster.node("ash").restart()?;
+            start_new_ash(cluster)?;
             cluster.ensure_owner("db", "ash", &guest)?;
             let expires_on = |host| {
                 let copies = cluster.node(host).data_dir().join("copies");

@@ -5,8 +5,8 @@
 //! `tidewater_volume::Volume::begin_change_record` and its module say why the steps are in their order.
 //! A sync standby is also given change records of its own ([`sharing`]).
 //!
-//! The copy's history keeps the instant, so it outlasts the agent. Until the cluster's upgrade is finished it lives only in this
-//! process, since the previous release would write to the image without saving anything.
+//! The copy's history keeps the instant, so it outlasts the agent. Until a controller has admitted the agent it lives only in this
+//! process, since version 11 would write to the image without saving anything.
 
 mod exchange;
 mod frozen_views;
@@ -90,7 +90,7 @@ impl LocalCopy {
     fn backup_terms(&self, pinned_bytes_max: u64) -> Terms {
         Terms {
             pinned_bytes_max,
-            may_last: self.context.has_version(Version::HISTORY),
+            may_last: self.context.has_version(Version::FIRST),
         }
     }
 

@@ -143,8 +143,10 @@ pub(crate) fn start(
         finished: CancellationToken::new(),
     });
     super::checksums::start_if_due(&copy);
-    if context.has_version(Version::STAMPED_LOGS) {
+    if context.has_version(Version::ADDITIONS) {
         copy.volume.allow_newest_format();
+    } else if context.has_version(Version::FIRST) {
+        copy.volume.allow_previous_format();
     }
     copy.restore_backups();
     let task = CopyTask {
@@ -198,7 +200,9 @@ impl CopyTask {
                 super::revert::revert_when_ordered(&copy),
                 super::checksums::keep_checked(&copy),
                 async {
-                    copy.context.await_version(Version::STAMPED_LOGS).await;
+                    copy.context.await_version(Version::FIRST).await;
+                    copy.volume.allow_previous_format();
+                    copy.context.await_version(Version::ADDITIONS).await;
                     copy.volume.allow_newest_format();
                 },
                 space::keep_provisioned(&copy),

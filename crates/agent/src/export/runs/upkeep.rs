@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tidewater_ownership::{Attachment, Change, DiskRecord, Guest};
-use tidewater_version::Version;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -78,7 +77,6 @@ impl Runs {
         let (run, process) = (ended.run(), ended.process()?);
         let last_stop =
             (host.guest_list.borrow().get(record, run, process)).and_then(Guest::last_stop);
-        let last_stop = last_stop.filter(|_| host.context.has_version(Version::GUEST_MEMORY));
         let host = host.context.name().clone();
         Some(match last_stop {
             Some(last_stop) => Change::EndRunAt {
@@ -119,7 +117,7 @@ fn due_reliance(host: &Host, record: &DiskRecord) -> Option<Change> {
     let (run, process) = (holder.run(), holder.process()?);
     let reliance =
         (host.guest_list.borrow().get(record, run, process))?.reliance_to_hand_over(record)?;
-    let is_due = reliance != record.reliance && host.context.has_version(Version::GUEST_MEMORY);
+    let is_due = reliance != record.reliance;
     let host = holder.host.clone();
     is_due.then_some(Change::NoteReliance {
         host,

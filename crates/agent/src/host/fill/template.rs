@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tidewater_device::{BlockDevice, Extent, Reply, Request, SECTOR_BYTES, is_disk_size};
 use tidewater_nbd::Client;
-use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Origin};
+use tidewater_ownership::{DiskId, DiskName, DiskRecord};
 use tidewater_volume::{BLOCK_BYTES, ByteRange, NewImage, crash, unblock};
 use tokio::time::timeout;
 
@@ -92,11 +92,8 @@ impl Template {
         let (mut reached_at, mut instants) = (Instant::now(), 0);
         loop {
             let copied = match self.freeze(&filler.record).await {
-                Ok((template, frozen)) => {
-                    let mut copied = filler.transfer(&frozen).await;
-                    if copied.is_ok() && matches!(template.origin, Origin::Import { .. }) {
-                        copied = self.expect_owner(&template.owner).await.and(copied);
-                    }
+                Ok(frozen) => {
+                    let copied = filler.transfer(&frozen).await;
                     (reached_at, instants) = (Instant::now(), instants + 1);
                     copied
                 }
@@ -123,33 +120,9 @@ impl Template {
         }
     }
 
-    /// Fails unless `lender` still owns the template. A file that is in place is its operator's again once the disk has
-    /// left it, and an owner that has not heard of its failover cannot tell that operator's writes from its guest's.
-    async fn expect_owner(&self, lender: &CopyLocation) -> Result<(), FillError> {
-        let mut backoff = Backoff::up_to(RETRY_MAX);
-        loop {
-            match self.locate().await {
-                Ok(now) if now.owner == *lender => return Ok(()),
-                Ok(_) => return Err(unreadable("it has changed owners")),
-                // The new disk needs a controller before it can be served in any case.
-                Err(FillError::Source(_)) => backoff.pause().await,
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    /// Has the template's present owner take an instant, for the disk of `new`. Returns the template's record too.
-    async fn freeze(&self, new: &DiskRecord) -> Result<(Arc<DiskRecord>, Frozen), FillError> {
+    /// Has the template's present owner take an instant, for the disk of `new`.
+    async fn freeze(&self, new: &DiskRecord) -> Result<Frozen, FillError> {
         let template = self.locate().await?;
-        let frozen = self.freeze_on(&template, new).await?;
-        Ok((template, frozen))
-    }
-
-    async fn freeze_on(
-        &self,
-        template: &DiskRecord,
-        new: &DiskRecord,
-    ) -> Result<Frozen, FillError> {
         let owner = &template.owner;
         if owner.host == *self.context.name() {
             let copy = self

@@ -3,12 +3,11 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{ArchiveId, BeginUpload, DueBackups, SetSchedule, UPLOAD_EXPORTS, Upload};
-use tidewater_cluster::{ApiError, ApiResult, Cluster};
+use tidewater_cluster::{ApiError, ApiResult};
 use tidewater_ownership::with_former_serial;
 use tidewater_policy::changes::new_copy_on;
 use tidewater_policy::disks::{self, NewDisk, new_record};
 use tidewater_policy::{schedules, views};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::creation::{check_size, placed};
@@ -33,7 +32,6 @@ async fn set_schedule(
 ) -> Reply<()> {
     let archive = parse(&archive)?;
     let decision = controller.decide(&caller, |cluster| {
-        expect_upgraded(cluster)?;
         Ok((schedules::set(cluster, archive, &request)?, ()))
     });
     decision.await.map(Json)
@@ -63,7 +61,6 @@ async fn begin_upload(
     }
     controller.await_hosts().await;
     let decision = controller.decide(&caller, |cluster| {
-        expect_upgraded(cluster)?;
         let NewDisk {
             size_bytes,
             origin,
@@ -101,13 +98,4 @@ async fn begin_upload(
 fn parse(archive: &str) -> ApiResult<ArchiveId> {
     (archive.parse())
         .map_err(|_| ApiError::invalid("an archive's name is eight hexadecimal digits"))
-}
-
-fn expect_upgraded(cluster: &Cluster) -> ApiResult<()> {
-    match cluster.catalog.cluster_version() >= Version::ARCHIVES {
-        true => Ok(()),
-        false => Err(ApiError::conflict(
-            "schedules and restores need an upgraded cluster. Run `tidewater upgrade finish` first",
-        )),
-    }
 }

@@ -14,7 +14,6 @@ use tidewater_policy::changes::{keep, new_copy_on};
 use tidewater_policy::disks::{self, Condition, SurvivingCopy};
 use tidewater_policy::facts::standbys;
 use tidewater_policy::{capacity, checks};
-use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::creation::{await_created, insertion};
@@ -283,8 +282,7 @@ async fn expect_room(
             .ok()?
             .1
             .location;
-        let can_count = cluster.catalog.cluster_version() >= Version::COUNTED_DATA;
-        (can_count && fits(cluster, at, cluster.allocated_bytes(at)).is_err()).then(|| at.clone())
+        (fits(cluster, at, cluster.allocated_bytes(at)).is_err()).then(|| at.clone())
     });
     let Some(at) = in_doubt else { return Ok(()) };
     let Some(task) = HostTaskHandle::new(controller, &at.host, HostTask::CountData(at.copy)) else {

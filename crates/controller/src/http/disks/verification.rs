@@ -10,7 +10,6 @@ use tidewater_cluster::fleet::HEARING_SECONDS;
 use tidewater_cluster::{ApiError, ApiResult, Cluster, owner_flaw};
 use tidewater_ownership::{Change, CopyLocation, Difference, DiskId, DiskName};
 use tidewater_policy::facts::standbys::is_limping;
-use tidewater_policy::moves::comparison;
 use tidewater_policy::{checks, disks, standbys};
 
 use crate::controller::{Caller, Controller};
@@ -91,7 +90,10 @@ pub(in crate::http) async fn compare_before_promotion(
     let shared = (caller.request).map(|id| (id, disk.clone(), false));
     let shared = shared.map(|request| controller.verifications.result_of(request));
     let shared = shared.unwrap_or_default();
-    let task = |id| controller.read(|cluster| comparison::task(cluster, id, true));
+    let task = |id| HostTask::Audit {
+        disk: id,
+        is_hurried: true,
+    };
     let work = || verify(controller, caller.clone(), disk.clone(), task);
     let data_bytes = controller.read(|cluster| {
         let owner = cluster.copy_report(&cluster.catalog.named(disk)?.owner)?;

@@ -66,7 +66,7 @@ async fn remove_host(
                 "copies keep being placed on {host}"
             )));
         }
-        let waiver = hosts::removal_waiver(cluster, entry);
+        let waiver = hosts::removal_waiver(entry);
         let edit = cluster
             .new_update()
             .expect(&host, Some(entry))

@@ -23,7 +23,6 @@ struct World {
     signs: Vec<Sign>,
     /// Since when the leader has heard each host in its present turn.
     heard_since: BTreeMap<HostName, Timestamp>,
-    may_store_soaks: bool,
 }
 
 fn host(number: usize) -> HostName {
@@ -74,7 +73,6 @@ impl World {
             now,
             signs: Vec::new(),
             heard_since: BTreeMap::new(),
-            may_store_soaks: true,
         }
     }
 
@@ -88,7 +86,6 @@ impl World {
     fn step<T>(&mut self, act: impl FnOnce(&mut Draft) -> T) -> T {
         let mut draft = Draft::new(self.stored(), self.now).knowing(Knowledge {
             default_soak: SignedDuration::ZERO,
-            may_store_soaks: self.may_store_soaks,
             surroundings: Some(Box::new(&*self)),
             signs: self.signs.clone(),
         });
@@ -576,21 +573,4 @@ fn a_canary_that_is_found_ill_after_the_end_of_its_soak_has_not_soaked() {
     world.signs = vec![sign(0, Symptom::Fault("one of its drives has gone"))];
     assert_eq!(world.patch_all(), NOBODY);
     assert_eq!(world.entry.state, RolloutState::Halted);
-}
-
-#[test]
-fn where_nothing_can_be_stored_a_new_leader_repeats_only_a_soak_that_was_not_over() {
-    let mut world = World::in_waves(0);
-    (world.may_store_soaks, world.entry.value.safeguards.waves) = (false, Vec::new());
-    world.patch_all();
-    world.now += SOAK / 2;
-    world.settle();
-    world.look_away(SOAK);
-    world.now += SOAK / 2;
-    assert_eq!(world.patch_all(), NOBODY);
-    world.now += SOAK / 2;
-    world.settle();
-    world.look_away(SOAK);
-    assert_eq!(world.patch_all().len(), 8);
-    assert_eq!(world.stored().turn(&host(0)).soaked_seconds, None);
 }

@@ -22,8 +22,6 @@ use super::{Draft, Facts, TURNS_PER_STEP_MAX};
 pub(crate) struct Knowledge<'a> {
     /// The soak of a rollout that names none.
     pub default_soak: SignedDuration,
-    /// Whether the registry may be told how long a host has soaked.
-    pub may_store_soaks: bool,
     pub surroundings: Option<Box<dyn Surroundings + 'a>>,
     /// In the order of their hosts' names.
     pub signs: Vec<Sign>,
@@ -108,7 +106,7 @@ impl Draft<'_> {
 
     /// Rewrites the turn of a host that is done. The leader counts anew from each change, so this adds up what it has counted.
     fn stay_done(&mut self, host: &HostName) -> &mut Turn {
-        let seconds = (self.knowledge.may_store_soaks).then(|| self.seconds_soaked(host));
+        let seconds = Some(self.seconds_soaked(host));
         let turn = self.enter(host, Stage::Done);
         turn.soaked_seconds = seconds;
         turn

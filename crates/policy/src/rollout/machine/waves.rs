@@ -100,8 +100,7 @@ impl Draft<'_> {
             done.truncate(in_waves);
         }
         done.sort_unstable();
-        let (soak, may_store) = (self.soak(), self.knowledge.may_store_soaks);
-        let (length, begun) = (soak.as_secs_f64(), waves.done + self.count(Stage::PLACED));
+        let (soak, length) = (self.soak(), self.soak().as_secs_f64());
         let later = |at: Timestamp, time| at.checked_add(time).unwrap_or(Timestamp::MAX);
         for (rank, (ended_at, host)) in done.into_iter().enumerate() {
             let (turn, seconds) = (self.turn(host), self.seconds_soaked(host));
@@ -110,13 +109,11 @@ impl Draft<'_> {
                 waves.ends.partition_point(|end| *end <= rank),
             );
             let next_store = stored + (UNSTORED_SHARE * length).max(UNSTORED_SECONDS_MIN);
-            if may_store && stored < length && seconds >= next_store.min(length) {
+            if stored < length && seconds >= next_store.min(length) {
                 waves.unstored.push(host.clone());
             }
             let end = later(ended_at.unwrap_or(self.now), soak);
-            // Where nothing can be stored, only the place of a later host shows that an earlier leader has seen the soak end.
-            let is_over =
-                seconds >= length || (!may_store && begun > waves.ends[wave] && end <= self.now);
+            let is_over = seconds >= length;
             let lacks_check = self.entry.safeguards.check && turn.checked_since < Some(end);
             if !is_over || lacks_check {
                 let left = SignedDuration::from_secs_f64((length - seconds).max(0.0));

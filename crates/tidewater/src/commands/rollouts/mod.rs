@@ -11,10 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
-use tidewater_api::{
-    Client, ClientError, FinishHost, Rollout, RolloutHostState, RolloutState, Safeguards,
-    StartRollout, TakeHost,
-};
+use tidewater_api::{Client, FinishHost, Rollout, RolloutHostState, RolloutState, TakeHost};
 use tidewater_ownership::HostName;
 use tokio::process::Command;
 use tokio::task::JoinSet;
@@ -109,7 +106,7 @@ impl RolloutCommand {
         let client = &access.client()?;
         let rollout = match self {
             Self::Start(start) => {
-                let rollout = begin(client, start.request()).await?;
+                let rollout = client.start_rollout(&start.request()).await?;
                 if rollout.dry_run {
                     return show_plan(&rollout, output);
                 } else if start.waiting.wait || !start.hands.is_empty() {
@@ -162,32 +159,6 @@ impl RolloutCommand {
         };
         output.show(&rollout)
     }
-}
-
-/// Starts a rollout. A controller of the previous release knows no safeguards, and so never soaks, as `--soak 0` asks.
-async fn begin(client: &Client, mut request: StartRollout) -> Result<Rollout> {
-    let no_soak = Safeguards {
-        soak_seconds: Some(0.0),
-        ..Safeguards::default()
-    };
-    let answer = client.start_rollout(&request).await;
-    if matches!(&answer, Err(ClientError::Refused { message, .. }) if message.contains("unknown field `safeguards`"))
-    {
-        ensure!(
-            request.safeguards == no_soak,
-            "the leading controller is of the previous release, which has no --waves, --soak, --check, --migrate or \
-             --max-out-per-rack. Leave those out, or upgrade the cluster and run `tidewater upgrade finish`"
-        );
-        request.safeguards = Safeguards::default();
-        return Ok(client.start_rollout(&request).await?);
-    }
-    let rollout = answer?;
-    if rollout.safeguards.soak_seconds.is_none() && rollout.options.canary > 0 {
-        remark(format_args!(
-            "the leading controller is of the previous release, so the canary does not soak"
-        ));
-    }
-    Ok(rollout)
 }
 
 /// The shell that runs an operator's `command` for one host of the rollout `id`.

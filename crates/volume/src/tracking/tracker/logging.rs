@@ -342,7 +342,7 @@ impl Tracker {
 
 /// Returns the form that a log should have, if the next update of `state` names it.
 pub(super) fn form_for(state: &StateFile) -> Form {
-    match state.has_newest_format() {
+    match state.allows_stamps() {
         true => Form::Stamped,
         false => Form::Framed,
     }

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{
-    Node, StandbyState, TIMEOUT, built_binary, previous_binary, wait_for, wait_until,
+    Builder, Cluster, Node, StandbyState, TIMEOUT, built_binary, previous_binary,
+    version_11_binary, wait_for, wait_until,
 };
 
 use super::{NEW, OLD, leader, old_cluster, run_as};
@@ -108,9 +109,13 @@ fn the_last_release_opens_files_that_this_one_has_used() -> Result<()> {
     })
 }
 
-#[test]
-fn a_common_point_that_the_image_has_passed_survives_an_upgrade_and_its_undoing() -> Result<()> {
-    run_scenario(old_cluster()?, |cluster| {
+/// Gives `cedar` the standbys of a VM, and a common point that their images have passed. It then runs `scenario`, which gets
+/// a function that writes and waits for the standby, and one that waits until the point can be read.
+fn with_passed_common_point(
+    hosts: Builder,
+    scenario: impl FnOnce(&Cluster, &dyn Fn(u8) -> Result<()>, &dyn Fn() -> Result<()>) -> Result<()>,
+) -> Result<()> {
+    run_scenario(hosts, |cluster| {
         let (ash, cedar) = (cluster.node("ash"), cluster.node("cedar"));
         let fill = |blocks: u8, byte: u8| {
             let guest = Connection::open(&ash.follow_uri("root"))?;
@@ -138,23 +143,52 @@ fn a_common_point_that_the_image_has_passed_survives_an_upgrade_and_its_undoing(
         await_cut()?;
         // While its disks are apart, a VM gets no new common point.
         cluster.operate("move start data --to birch --wait")?;
+        scenario(cluster, &|blocks| fill(blocks, blocks), &await_cut)
+    })
+}
 
-        for (blocks, version, file) in
-            [(2, NEW, "layer.0"), (4, OLD, "undo.0"), (7, NEW, "layer.0")]
-        {
-            fill(blocks, blocks)?;
+fn has_file(node: &Node, name: &str) -> Result<bool> {
+    Ok(node.data_files()?.iter().any(|it| it.ends_with(name)))
+}
+
+#[test]
+fn a_common_point_that_the_image_has_passed_survives_an_upgrade_and_its_undoing() -> Result<()> {
+    with_passed_common_point(old_cluster()?, |cluster, fill, await_cut| {
+        let cedar = cluster.node("cedar");
+        for (blocks, version) in [(2, NEW), (3, OLD), (4, NEW), (7, OLD), (8, NEW)] {
+            fill(blocks)?;
+            if blocks > 4 {
+                cedar.kill();
+            }
             run_as(cluster, cedar, version)?;
             await_cut()?;
-            ensure!(cedar.data_files()?.iter().any(|it| it.ends_with(file)));
+            ensure!(has_file(cedar, "layer.0")?);
         }
-        // After a crash the last release finds layers, and gives the point up before it changes the image.
-        for version in [OLD, NEW] {
-            cedar.kill();
-            run_as(cluster, cedar, version)?;
-            fill(8, u8::try_from(version)?)?;
-            ensure!(read().is_err());
+        Ok(())
+    })
+}
+
+#[test]
+fn a_common_point_in_the_undo_files_of_version_11_survives_a_skipped_release() -> Result<()> {
+    let hosts = Cluster::builder(version_11_binary()?).host("ash", "north");
+    let hosts = hosts.host("birch", "north").host("cedar", "south");
+    with_passed_common_point(hosts, |cluster, fill, await_cut| {
+        let cedar = cluster.node("cedar");
+        fill(2)?;
+        for node in cluster.nodes() {
+            ensure!(node.stop()?.success());
         }
-        ensure!(!cedar.data_files()?.iter().any(|it| it.ends_with("layer.0")));
+        ensure!(has_file(cedar, "undo.0")?);
+        cluster.cli().install(&built_binary()?);
+        for node in cluster.nodes() {
+            node.install(&built_binary()?);
+            node.start()?;
+        }
+        cluster.wait_until_up()?;
+        await_cut()?;
+        fill(7)?;
+        await_cut()?;
+        ensure!(has_file(cedar, "layer.0")? && !has_file(cedar, "undo.0")?);
         Ok(())
     })
 }

@@ -7,7 +7,6 @@ mod going_back;
 mod guests;
 mod migrations;
 mod rolling;
-mod rollouts;
 mod stored;
 
 use std::path::PathBuf;
@@ -21,7 +20,7 @@ use tidewater_version::Version;
 use crate::harness::ClusterExt;
 
 pub(crate) const NEW: u32 = Version::CURRENT.0;
-const OLD: u32 = NEW - 1;
+pub(crate) const OLD: u32 = NEW - 1;
 
 /// Describes a cluster of the previous version, with `ash` and `birch` in one rack, and `cedar` and
 /// `dogwood` in another.

@@ -108,11 +108,9 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
         ensure!(refusal.contains(&undone.listen_address().to_string()));
         run_as(cluster, undone, NEW)?;
         ensure_a_successor_is_attached(cluster)?;
-        let snapshot = words("snapshot create leaving-0 --name upgraded");
-        let new_cli = cli.with_binary(&built_binary()?);
-        ensure!((new_cli.run(&snapshot)).is_err_and(|it| it.message.contains("upgrade finish")));
+        cli.run(&words("snapshot create leaving-0 --name before"))?;
         finish_upgrade(cluster)?;
-        new_cli.run(&snapshot)?;
+        cli.run(&words("snapshot create leaving-0 --name after"))?;
         ensure!((cli.hosts()?.iter()).all(|host| host.other["protocol_version"] == NEW));
 
         for job in to_early.chain(to_others) {
