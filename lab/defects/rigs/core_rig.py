@@ -14,14 +14,14 @@ if not os.environ.get('DRIVE_INSIDE'):
     os.execvpe('unshare', ['unshare', '-nm', '--propagation', 'private', 'sh', '-c', 'mount -t tmpfs -o size=3G none /dev/shm && ip link set lo up && exec "$@"', '-', sys.executable, '-Bu', *sys.argv], dict(os.environ, DRIVE_INSIDE='1'))
 import nbd
 
-from rigs import drive, rig, units
+from rigs import drive, power, rig, units
 from rigs.drive import Drive, sh, verdict  # noqa: F401
 
 BIN, ROOT, MIB, IS_CONTROL, T0 = rig.BIN, rig.ROOT, 1 << 20, 'control' in sys.argv, time.time()
 ENV = dict(os.environ, TIDEWATER_CONTROLLER='10.9.0.100:7400', TIDEWATER_INSECURE='1', TIDEWATER_ACCEPT_SHARED_DRIVE='true', TIDEWATER_SOAK='0', NO_COLOR='1')
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 sh('ip link add switch type bridge && ip address add 10.9.0.100/24 dev switch && ip link set switch address 02:00:00:00:00:01 up')
-H = {}
+H, spare_buffers = {}, {}
 def say(*words): print(time.strftime('%H:%M:%S', time.gmtime()) + f'.{int(time.time() % 1 * 1000):03}', *words, flush=True)
 def spawn(words, log, env=None):
     out = open(f'{ROOT}/{log}.log', 'a'); rig.procs.append(sp.Popen(words, env=env or ENV, stdin=sp.DEVNULL, stdout=out, stderr=out)); return rig.procs[-1]  # noqa: SIM115
@@ -82,8 +82,8 @@ class Host:
         self.p.send_signal(signal.SIGSTOP)
         for it in self.more: it.drive['keep_percent'] = keep_percent; it.drive['cut'] = 1; await_('the cut', lambda: it.drive['cut'] == 2)  # noqa: B023
         if self.drive: self.drive['delay_micros'] = 0; self.drive.cut_power(self.p, keep_percent); self.drive['hung'] = 0
-        else: self.kill(); sh(f'umount -l {self.dir}')
-        for it in self.more: it.drive.unmount(); it.drive['cut'] = 0
+        else: self.kill(); power.erase_memory_of_mount(self.dir); sh(f'umount -l {self.dir}')
+        for it in self.more: power.erase_memory_of_mount(it.drive.dir); it.drive.unmount(); it.drive['cut'] = 0
         self.is_mounted = False
     def deafen(self, ip=None): self.sh(f'nft add rule ip f i iif eth0 {"ip saddr " + ip if ip else ""} drop')
     def cap(self, rate): self.sh(f'tc qdisc replace dev eth0 root tbf rate {rate} burst 128k latency 50ms')
@@ -108,7 +108,9 @@ def wait_for(h, cookie, seconds):
 def read_all(h, seconds=60):
     size, out = h.get_size(), bytearray()
     for at in range(0, size, 4 * MIB):
-        part = nbd.Buffer(min(4 * MIB, size - at)); wait_for(h, h.aio_pread(part, at), seconds); out += part.to_bytearray()
+        # Debian 12's libnbd never frees a buffer, so each is used again, unless its read has not ended.
+        length = min(4 * MIB, size - at); part = spare_buffers.pop(length, None) or nbd.Buffer(length)
+        wait_for(h, h.aio_pread(part, at), seconds); out += part.to_bytearray(); spare_buffers[length] = part
     return out
 def fill(h, mib):
     data = bytearray(os.urandom(mib * MIB))

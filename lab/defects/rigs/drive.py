@@ -6,7 +6,7 @@ if not os.environ.get('DRIVE_INSIDE'):
     os.execvpe('unshare', ['unshare', '-m', '--propagation', 'private', sys.executable, *sys.argv], dict(os.environ, DRIVE_INSIDE='1'))
 HERE = os.path.dirname(os.path.abspath(__file__))
 sys.dont_write_bytecode = True
-import nbd; from rigs import rig
+import nbd; from rigs import power, rig
 FIELDS = 'cut keep_percent failing_flushes bad_start bad_end delay_micros hits flushes hung unreadable cut_at_flush pid read_delay_micros'.split()
 drives = []
 def sh(line): return sp.run(line, shell=True, check=True, capture_output=True, text=True).stdout.strip()
@@ -46,7 +46,7 @@ class Drive:
         "Ends the process, loses the page cache and the drive's cache, and leaves the file system unmounted."
         process.send_signal(19); self['keep_percent'] = keep_percent; self['cut_at_flush'] = 0; self['cut'] = 1
         assert rig.until(lambda: self['cut'] == 2, 10, 0.002)
-        process.kill(); process.wait(); self.unmount(); self['cut'] = 0
+        process.kill(); process.wait(); power.erase_memory_of_mount(self.dir); self.unmount(); self['cut'] = 0
     def place(self, path, offset):
         "Where a byte of a file is on the drive."
         request = bytearray(struct.pack('QQIIII', offset, 1, 0, 0, 1, 0) + bytes(56))

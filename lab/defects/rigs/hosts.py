@@ -61,6 +61,7 @@ class Host(Machine):
             descriptor = os.open(mount, os.O_RDONLY)
             fcntl.ioctl(descriptor, SHUT_DOWN_FILE_SYSTEM, struct.pack('I', WITHOUT_FLUSHING)); os.close(descriptor)
         self.kill()
+        for mount in self.mounts: power.erase_memory_of_mount(mount)
         for mount in self.mounts: assert until(lambda: sp.run(['umount', mount], capture_output=True).returncode == 0, 20), f'{mount} is busy'
 
     def power_on(self, mounts=None):

@@ -3,7 +3,7 @@
 The files under `copies` are on /dev/shm. A cut puts a random part of each file's 512-byte sectors, its length, and each name in a directory back
 to what they were at that file's or directory's own last sync. A durable write to a standby's log keeps only its own bytes. An owner's log is left alone, because all its writes are durable."""
 import ctypes, mmap, os, random, shutil, time
-from rigs.drive import FIELDS, Drive, build, drives, rig, sh, sp
+from rigs.drive import FIELDS, Drive, build, drives, power, rig, sh, sp
 libc = ctypes.CDLL(None)
 def undo_length(path, fd, length):
     "Any truncation also frees the block past an image's end. A power cut cannot, since that is synced before the file `seal` is made."
@@ -24,7 +24,7 @@ class StrictDrive(Drive):
         except FileNotFoundError: return b''
     def listing(self, path): return {name: int(inode) for name, inode in map(str.split, self.synced(os.stat(path).st_ino).decode().splitlines())}
     def cut_power(self, process, keep_percent=0):
-        process.kill(); process.wait(); time.sleep(0.08); self.unmount(); self['cut_at_flush'] = self['cut'] = 0
+        process.kill(); process.wait(); time.sleep(0.08); power.erase_memory_below(self.files); self.unmount(); self['cut_at_flush'] = self['cut'] = 0
         keeps, root = lambda: random.random() * 100 < keep_percent, f'{self.files}/copies'
         if not os.path.isdir(root): return
         for name in set(os.listdir(root)) - set(self.listing(root)):

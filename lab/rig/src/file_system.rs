@@ -7,7 +7,7 @@
 use std::{
     fs::{self, File},
     io,
-    os::fd::AsRawFd,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     process::Command,
     sync::Arc,
@@ -170,6 +170,22 @@ impl LoopMount {
             .args(["--detach", device.trim()])
             .run()?;
         mounted.map(drop)
+    }
+
+    /// Removes what agents keep in `/dev/shm` for this file system's directories. If that outlasted a power cut, and the file
+    /// system got the same loop device again, the next agent would see only a kill.
+    pub(crate) fn erase_shared_memory(&self) -> Result<()> {
+        let device = fs::metadata(&*self.loop_device.lock())?.rdev();
+        let part = format!("-{}-{device:x}-", rustix::process::geteuid().as_raw());
+        for entry in fs::read_dir("/dev/shm")? {
+            let path = entry?.path();
+            let name = path.to_string_lossy();
+            if name.starts_with("/dev/shm/tidewater-") && name.contains(&part) {
+                // Another agent may be removing it as an orphan.
+                fs::remove_file(&path).ok();
+            }
+        }
+        Ok(())
     }
 
     /// Returns the path of a new loop device that shows the backing file.

@@ -119,6 +119,7 @@ impl Machine {
             *node.process.lock() = None;
         }
         state.is_off = true;
+        self.mounts().try_for_each(LoopMount::erase_shared_memory)?;
         self.mounts().try_for_each(LoopMount::unmount)
     }
 
