@@ -21,6 +21,7 @@ fn dies_at(cluster: &Cluster, victim: &str, point: &str, owner: Option<&str>) ->
     victim.start_with(|agent| {
         agent.env("TIDEWATER_CRASH_AT", point);
     })?;
+    cluster.wait_until_up()?;
     let uri = cluster.node("cedar").follow_uri("db");
     let mut writing = guest.start_reconnecting(&uri, Pattern::Overlapping)?;
     let id = cluster.hold("db", DESTINATION)?.id;

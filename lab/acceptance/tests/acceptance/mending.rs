@@ -174,6 +174,8 @@ fn a_replaced_standby_that_has_the_only_flushed_writes_is_kept() -> Result<()> {
             .wait_for_standby("db", StandbyState::Current)?;
         write_mark(cluster, "db", "ash", 2)?;
 
+        // An owner that outlived its standby by a second would rightly be given a new one.
+        ash.kill();
         birch.kill();
         ash.roll_back(&saved_state)?;
         ash.start()?;

@@ -353,6 +353,7 @@ fn a_deleted_disk_that_a_rollback_brings_back_is_not_restored_but_deleted() -> R
         ash.kill();
         let old = ash.save_state()?;
         ash.start()?;
+        cluster.wait_until_up()?;
         cluster.cli().disk_delete("db")?;
         wait_until("its copy to go", TIMEOUT, || Ok(!image.exists()))?;
 
