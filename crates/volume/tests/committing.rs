@@ -145,6 +145,21 @@ fn a_buffer_is_freed_when_its_copy_is_opened_without_its_logs() {
 }
 
 #[test]
+fn a_log_whose_removal_a_crash_has_undone_goes_when_its_copy_is_opened() {
+    let folder = tempfile::tempdir().unwrap();
+    let (volume, log) = (owner(folder.path()), folder.path().join("log"));
+    volume.track(|_| Ok(())).unwrap();
+    let bytes = fs::read(&log).unwrap();
+    volume.stop_tracking_if_unused().unwrap();
+    assert!(!log.exists());
+    fs::write(&log, bytes).unwrap();
+    drop(volume);
+
+    assert!(!open(folder.path()).is_tracked());
+    assert!(!log.exists());
+}
+
+#[test]
 fn a_buffer_is_freed_when_its_copy_is_deleted_unopened() {
     let folder = tempfile::tempdir().unwrap();
     let buffer = killed_owner(folder.path());

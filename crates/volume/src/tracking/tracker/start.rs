@@ -63,6 +63,10 @@ impl Tracker {
         files: FileHistory,
     ) -> io::Result<Option<Arc<Self>>> {
         let Some(salt) = state.get().intents else {
+            // A crash just as tracking stopped leaves its files, which would otherwise keep their space until it next starts.
+            if files != FileHistory::Replaced && directory.metadata(Path::new(LOG_FILE)).is_some() {
+                remove_files(&**directory);
+            }
             return Ok(None);
         };
         match recover(&**directory, image, state, salt, files) {
