@@ -390,11 +390,15 @@ impl LocalCopy {
 
     /// Returns whether this copy is the source of a move that has not handed over, or is being compared for one.
     pub(crate) fn is_being_moved(&self) -> bool {
-        let is_queued =
-            (self.record_cache.record()).is_some_and(|it| it.queued_promotion().is_some());
+        let record = self.record_cache.record();
+        // A source whose drive hangs may never get as far as its stream.
+        let is_ordered = (record.as_ref().filter(|it| it.owner.copy == self.id()))
+            .is_some_and(|it| it.moving.as_ref().is_some_and(|job| job.admitted));
+        let is_queued = record.is_some_and(|it| it.queued_promotion().is_some());
         let is_compared = is_queued && *self.verifications.borrow() > 0;
         let status = self.status.borrow();
-        is_compared || (status.outgoing_move.as_ref()).is_some_and(|it| it.handed_over.is_none())
+        is_compared
+            || (status.outgoing_move.as_ref()).map_or(is_ordered, |it| it.handed_over.is_none())
     }
 
     /// Returns whether a backup or a new disk is being read from this copy, and would be given up with it.

@@ -2,18 +2,19 @@
 //! that returns a `Result` blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
+use rustix::fs::{OFlags, Timespec, Timestamps, UTIME_NOW, futimens};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_api::agent::copy_directory;
 use tidewater_api::drives::DriveList;
+use tidewater_device::Buffer;
 use tidewater_ownership::{CopyId, DriveId, HostName};
 use tidewater_volume::storage::{
     Directory, DriveCache, LocalDirectory, Reserve, Slot, WithReserve, cache_under, sync_plain,
@@ -33,6 +34,8 @@ const LABEL_FILE: &str = "drive";
 /// How many of a drive's copies may be opening, or storing their first epoch, at once. The number is a
 /// judgement.
 const STARTS_AT_ONCE: usize = 3;
+/// What a probe reads. No drive has larger sectors.
+const PROBE_BYTES: usize = 4096;
 /// An exercise ends after this many probes, or after this time. The first probe may find the drive asleep.
 const EXERCISE_PROBES: usize = 8;
 const EXERCISE_TIME: Duration = Duration::from_millis(100);
@@ -382,6 +385,18 @@ impl Drive {
             },
         )?;
         sync_plain(&self.directory)
+    }
+
+    /// Like [`Drive::probe`], and also reads from the drive. One that hangs only in reads may take writes as ever.
+    pub(crate) fn probe_both_ways(&self) -> io::Result<()> {
+        self.probe()?;
+        let name = self.id().map_or(HOST_FILE, |_| LABEL_FILE);
+        let file = fs::File::options()
+            .read(true)
+            .custom_flags(OFlags::DIRECT.bits().cast_signed())
+            .open(self.path.join(name))?;
+        let mut block = Buffer::aligned(PROBE_BYTES, PROBE_BYTES);
+        file.read_at(&mut block, 0).map(drop)
     }
 
     /// Gives the drive a little work, by which its speed can be measured.

@@ -172,7 +172,7 @@ async fn visit(host: &Arc<Host>, mount: usize, must_probe: bool) -> Result<(), P
     super::last_points::keep_on(&drive, host);
     if must_probe || drive.meter.wants_exercise() {
         let probe = if must_probe {
-            Drive::probe
+            Drive::probe_both_ways
         } else {
             Drive::exercise
         };
