@@ -7,8 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tidewater_api::agent::this_boot;
 use tidewater_api::wire::{base_url, http_client_with};
-use tidewater_cluster::fleet::{ControlPlane, Evidence, Place, Seat, Service, machine_of};
-use tidewater_ownership::HostName;
+use tidewater_cluster::fleet::{ControlPlane, Place, Seat, Service, machine_of};
 use tidewater_policy::power_off::control_plane::{line, one_for_each_machine};
 use tokio::net::lookup_host;
 use tokio::time::{sleep, timeout};
@@ -94,31 +93,26 @@ fn locate(
     services: Vec<(Service, String)>,
     places: &BTreeMap<String, Place>,
 ) -> Vec<Seat> {
-    let seats = services.into_iter();
-    let mut seats = Vec::from_iter(seats.map(|seat| (seat, [BTreeSet::new(), BTreeSet::new()])));
-    controller.scan(|cluster| {
-        for ((_, address), [listening, having]) in &mut seats {
-            for host in cluster.catalog.hosts.keys() {
-                match places[address].evidence(cluster, host) {
-                    Some(Evidence::Listens) => listening.insert(host.clone()),
-                    Some(Evidence::MayHave) => having.insert(host.clone()),
-                    None => false,
-                };
-            }
-        }
-    });
-    let seat = |((service, address), candidates): (_, [BTreeSet<HostName>; 2])| {
-        let considered = candidates.iter().flatten().cloned().collect();
+    let seat = |(service, address): (Service, String)| {
+        let place = places[&address].clone();
+        let (considered, hosts) = controller.scan(|cluster| {
+            let hosts = cluster.catalog.hosts.keys();
+            let candidates = BTreeMap::from_iter(
+                hosts.filter_map(|host| Some((host.clone(), place.evidence(cluster, host)?))),
+            );
+            let hosts = one_for_each_machine(cluster, &candidates);
+            (candidates.into_keys().collect(), hosts)
+        });
         Seat {
-            considered,
             service,
-            place: places[&address].clone(),
             address,
-            hosts: controller.read(|cluster| one_for_each_machine(cluster, candidates)),
+            place,
+            hosts,
+            considered,
             is_working: false,
         }
     };
-    seats.into_iter().map(seat).collect()
+    services.into_iter().map(seat).collect()
 }
 
 async fn probe(controller: &Controller, client: &reqwest::Client, seat: &mut Seat) {

@@ -22,13 +22,17 @@ pub struct Place {
     pub boot: Option<u64>,
 }
 
-/// What shows that a host may be at a place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What shows that a host may be at a place. The strongest comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Evidence {
     /// Its agent listens there.
     Listens,
-    /// Its machine is there, or has not said all of where it is.
-    MayHave,
+    /// It has that address, or more addresses than it can list.
+    Has,
+    /// Its agent runs on that machine, as several may.
+    SameBoot,
+    /// Its agent has yet to find its addresses, because the kernel holds that up.
+    Unsaid,
 }
 
 impl Place {
@@ -46,10 +50,15 @@ impl Place {
             return Some(Evidence::Listens);
         }
         let reported = addresses(cluster, host);
-        let may_have = reported.len() >= ADDRESSES_MAX
-            || reported.iter().any(is_here)
-            || (self.boot.is_some() && self.boot == boot_of(cluster, host));
-        may_have.then_some(Evidence::MayHave)
+        let is_full = reported.len() >= ADDRESSES_MAX;
+        let is_unsaid = is_full && reported.iter().all(IpAddr::is_unspecified);
+        if (is_full && !is_unsaid) || reported.iter().any(is_here) {
+            Some(Evidence::Has)
+        } else if self.boot.is_some() && self.boot == boot_of(cluster, host) {
+            Some(Evidence::SameBoot)
+        } else {
+            is_unsaid.then_some(Evidence::Unsaid)
+        }
     }
 }
 

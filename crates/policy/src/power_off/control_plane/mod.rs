@@ -27,6 +27,11 @@ pub(crate) fn indispensable(
     rollout: Option<Stored>,
     host: &HostName,
 ) -> Option<String> {
+    why_all_rests_on(cluster, rollout, host).filter(|_| seats::is_shown_to_have_seat(cluster, host))
+}
+
+/// Like [`indispensable`], also for a host that is merely not known to be elsewhere.
+fn why_all_rests_on(cluster: &Cluster, rollout: Option<Stored>, host: &HostName) -> Option<String> {
     let plane = &cluster.fleet.control_plane;
     let what = match plane.rests_on(host)? {
         Service::Etcd => "etcd has no majority without it",
@@ -80,7 +85,11 @@ fn need_for_seats(cluster: &Cluster, host: &HostName) -> Option<String> {
     } else if !plane.has_seat(host) && !is_overlooked {
         return None;
     } else if plane.rests_on(host).is_some() {
-        return indispensable(cluster, cluster.catalog.rollouts.holding(host), host);
+        let why = why_all_rests_on(cluster, cluster.catalog.rollouts.holding(host), host)?;
+        return Some(match seats::is_shown_to_have_seat(cluster, host) {
+            true => why,
+            false => "its agent has yet to find its addresses, so it may run a controller or a member of etcd".to_owned(),
+        });
     } else if plane.probed.is_none() || is_overlooked || has_unlocated_answer(cluster) {
         return Some(
             "it runs a controller or a member of etcd, and the others have yet to be checked"

@@ -3,31 +3,35 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_cluster::Cluster;
-use tidewater_cluster::fleet::{ControlPlane, boot_of};
+use tidewater_cluster::fleet::{ControlPlane, Evidence, boot_of};
 use tidewater_ownership::HostName;
 
 use super::{could_go, rank};
 
-/// Chooses the hosts that stand for a seat. Where several agents share a machine, only one that alone listens at the
-/// seat's address does. Any host can report any address, so none counts against a host on another machine. Only those
+/// Chooses the hosts that stand for a seat. Where several agents share a machine, only one that alone has the strongest
+/// evidence does. Any host can report any address, so none counts against a host on another machine. Only those
 /// on one machine know the id of its boot.
 pub fn one_for_each_machine(
     cluster: &Cluster,
-    candidates: [BTreeSet<HostName>; 2],
+    candidates: &BTreeMap<HostName, Evidence>,
 ) -> BTreeSet<HostName> {
-    let mut machines = BTreeMap::<_, [Vec<_>; 2]>::new();
-    for (rank, hosts) in candidates.iter().enumerate() {
-        for host in hosts {
-            let machine = boot_of(cluster, host).ok_or(host);
-            machines.entry(machine).or_default()[rank].push(host);
-        }
+    let mut machines = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+    for (host, evidence) in candidates {
+        let machine = machines.entry(boot_of(cluster, host).ok_or(host));
+        machine.or_default().entry(evidence).or_default().push(host);
     }
-    let best =
-        (machines.into_values()).filter_map(|it| it.into_iter().find(|hosts| !hosts.is_empty()));
+    let best = (machines.into_values()).filter_map(|it| it.into_values().next());
     best.filter(|hosts| hosts.len() == 1)
         .flatten()
         .cloned()
         .collect()
+}
+
+/// Whether anything shows that `host` has a seat, apart from its not having said where it is.
+pub(super) fn is_shown_to_have_seat(cluster: &Cluster, host: &HostName) -> bool {
+    let seats = cluster.fleet.control_plane.seats.iter();
+    let mut evidence = seats.filter_map(|seat| seat.place.evidence(cluster, host));
+    evidence.any(|it| it != Evidence::Unsaid)
 }
 
 /// Whether `host` has the address of a seat, and the last survey did not know that. A new leader makes its first
