@@ -74,7 +74,7 @@ pub trait Mapping: Debug + Send + Sync {
     fn write(&self, data: &[u8], offset: u64);
 
     /// Stores a little-endian `word` at a multiple of 8, atomically and after this thread's earlier writes.
-    /// Blank memory ignores this.
+    /// Blank memory gets the word together with its start.
     fn publish(&self, word: u64, offset: u64);
 
     /// Fills `buffer` from `offset` on.

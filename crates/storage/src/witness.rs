@@ -139,15 +139,7 @@ impl Witness {
     pub(crate) fn allocate(&self, bytes: ByteRange) -> bool {
         let contents = self.0.lock();
         let bytes = BLOCK_BYTES + bytes.start..BLOCK_BYTES + bytes.end;
-        let Some(mapping) = (contents.mapping.as_ref()).filter(|it| it.allocate(bytes).is_ok())
-        else {
-            return false;
-        };
-        // Memory that was blank until now has ignored every change of the words.
-        for (place, value) in (0..).zip(contents.words) {
-            mapping.publish(value, 8 * place);
-        }
-        true
+        (contents.mapping.as_ref()).is_some_and(|it| it.allocate(bytes).is_ok())
     }
 
     pub(crate) fn free(&self, bytes: ByteRange) {

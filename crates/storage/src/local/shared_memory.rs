@@ -19,7 +19,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::LocalDirectory;
 use crate::queue::read_all;
-use crate::units::{ByteRange, in_memory};
+use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
 use crate::{Mapping, Memory, Piece};
 
 pub(super) const DIRECTORY: &str = "/dev/shm";
@@ -200,7 +200,7 @@ impl Memory for LocalDirectory {
 struct MappedFile {
     file: fs::File,
     pages: MmapRaw,
-    /// What the file is to begin with, for as long as there has been no room for that.
+    /// What the file is to begin with, for as long as there has been no room for that. It takes the published words.
     head: Mutex<Option<Head>>,
 }
 
@@ -216,11 +216,18 @@ impl MappedFile {
         Ok(Self { file, pages, head })
     }
 
+    /// Writes all of the head, or leaves the file blank. The first page describes the later ones, and so follows them.
     fn write_head(&self) -> io::Result<()> {
         let mut head = self.head.lock();
         if let Some(Head { place, start }) = &*head {
-            self.file.write_all_at(start, PATH_BYTES)?;
-            self.file.write_all_at(place, 0)?;
+            let (first, later) = start.split_at(start.len().min(in_memory(BLOCK_BYTES)));
+            let parts = [(later, PATH_BYTES + BLOCK_BYTES), (first, PATH_BYTES), (place, 0)];
+            let written = (parts.iter()).try_for_each(|(it, at)| self.file.write_all_at(it, *at));
+            if written.is_err() {
+                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                rustix::fs::fallocate(&self.file, flags, 0, self.pages.len() as u64)?;
+                return written;
+            }
             *head = None;
         }
         Ok(())
@@ -282,8 +289,10 @@ impl Mapping for MappedFile {
 
     fn publish(&self, word: u64, offset: u64) {
         assert!(offset.is_multiple_of(8), "a word is aligned");
-        if self.head.lock().is_some() {
-            return;
+        if let Some(Head { start, .. }) = &mut *self.head.lock() {
+            let place = in_memory(offset)..in_memory(offset) + 8;
+            start.resize(start.len().max(place.end), 0);
+            return start[place].copy_from_slice(&word.to_le_bytes());
         }
         // SAFETY: the word is mapped and aligned.
         let target = unsafe { AtomicU64::from_ptr(self.address(offset, 8).cast()) };
@@ -311,6 +320,20 @@ mod tests {
             remove_orphans(memory.path(), "piece-", Duration::from_secs(seconds));
         }
         assert!(piece.exists());
+    }
+
+    #[test]
+    fn a_head_that_has_waited_for_room_has_the_words_that_were_published_meanwhile() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(PATH_BYTES + BLOCK_BYTES).unwrap();
+        let (place, start) = (b"place".to_vec(), vec![1; 16]);
+        let mapping = MappedFile::of(file, Some(Head { place, start })).unwrap();
+        mapping.publish(0, 8);
+        mapping.publish(u64::MAX, 16);
+        mapping.write_head().unwrap();
+        let mut words = [[0; 8]; 3];
+        mapping.read(words.as_flattened_mut(), 0).unwrap();
+        assert_eq!(words, [[1; 8], [0; 8], [u8::MAX; 8]]);
     }
 
     #[test]

@@ -104,7 +104,12 @@ impl Volume {
             bytes: bytes.clone(),
         };
         let sample = (sample, Some(data_hash(&data)));
-        slot.store(&*self.directory, Path::new(LAST_WRITE_FILE), &Some(sample))?;
+        let (directory, name) = (&*self.directory, Path::new(LAST_WRITE_FILE));
+        // Only a file that is open gets a sample, so that no guest's write needs a descriptor to withdraw one.
+        if matches!(*slot, LazySlot::Absent) {
+            slot.store(directory, name, &None)?;
+        }
+        slot.store(directory, name, &Some(sample))?;
         *own.sampled.lock() = vec![bytes];
         Ok(())
     }
@@ -118,7 +123,9 @@ impl Volume {
         }
         let mut slot = own.slot.lock();
         if own.covers(bytes) {
-            slot.store(&*self.directory, Path::new(LAST_WRITE_FILE), &None)?;
+            if !matches!(*slot, LazySlot::Absent) {
+                slot.store(&*self.directory, Path::new(LAST_WRITE_FILE), &None)?;
+            }
             own.sampled.lock().clear();
         }
         Ok(())
