@@ -142,7 +142,7 @@ pub enum VolumeError {
     #[error(
         "the drive cannot read the block at byte {offset} of a file with one of the standby's points, which is kept \
          until its owner is back. If neither that owner nor the drive can be repaired, `tidewater standby remove` \
-         gives that point up for good, and keeps an image that may be incomplete"
+         keeps the copy, and `tidewater disk recover --from` then reads its image, which may be incomplete"
     )]
     PointUnreadable {
         /// Where the block starts in its file.

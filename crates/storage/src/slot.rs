@@ -111,7 +111,10 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         for (copy, sound, offset) in [(first, second, 0), (second, first, COPY_BYTES as u64)] {
             // An older copy would come back if the next store tore the other one.
             if parse(copy) < parse(sound) {
-                match file.write_at(&[sound], offset).and_then(|()| file.sync()) {
+                // The file has blocks only as far as its values have reached.
+                let write = || file.write_at(&[sound], offset);
+                let written = directory.reserve().spend(COPY_BYTES as u64, write);
+                match written.and_then(|()| file.sync()) {
                     Err(error) if is_media_error(&error) => {
                         tracing::warn!(%error, file = %name.display(), "cannot repair a file");
                     }

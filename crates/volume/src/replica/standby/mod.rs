@@ -80,6 +80,8 @@ pub struct Replica {
     patience: Patience,
     /// See [`Replica::why_unread`].
     unread: Mutex<Option<String>>,
+    /// See [`Replica::has_only_its_image`].
+    keeps_unreadable_points: AtomicBool,
     /// Held by the [`super::StandbyGroup`] that is changing or opening the pins. It is taken first.
     pub(super) group_lock: Mutex<()>,
     /// The common point that was last found under that lock.
@@ -126,6 +128,8 @@ struct Folder {
     segment: Option<Arc<Segment>>,
     /// Set once a guest or another copy may write to the image, so that no frozen view can be opened.
     is_given_up: bool,
+    /// Set once the staging area has been read as far as its newest point and its tail.
+    has_found_points: bool,
     /// Whether the stream has announced a promotion. Folding then does not stop at a pin, so that little
     /// is left for the guest's pause.
     expects_cutover: bool,
@@ -204,6 +208,7 @@ impl Replica {
                 changes,
                 segment: None,
                 is_given_up: false,
+                has_found_points: false,
                 expects_cutover: false,
                 shows_owners_pins: false,
             })),
@@ -218,6 +223,7 @@ impl Replica {
             pinned_cuts,
             patience,
             unread: Mutex::default(),
+            keeps_unreadable_points: false.into(),
             group_lock: Mutex::default(),
             last_common_point: Mutex::default(),
             has_dropped_damage: false.into(),
@@ -507,6 +513,7 @@ impl Replica {
     /// recovery point or a cutover to rule that out.
     pub fn may_be_incomplete(&self) -> bool {
         self.has_unproven_point()
+            || self.has_only_its_image()
             || (self.point().is_none() && self.state.get().staging != Staging::CutOver)
     }
 

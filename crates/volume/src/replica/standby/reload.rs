@@ -5,6 +5,8 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
+use tidewater_ownership::Validity;
+
 use super::old_journal::JOURNAL_FILES;
 use super::{Folder, Inner, Points, Replica, StagingArea, expect_room};
 use crate::history::Opener;
@@ -12,17 +14,27 @@ use crate::patience::is_kept_unread;
 use crate::replica::log::{LOG_FILES, StandbyLog};
 use crate::replica::spill::{SPILL_FILES, Spill};
 use crate::state::{Cache, RecoveryPoint, Staging, State};
-use crate::storage::{Piece, Stake, free_memory, is_corrupt, set_log_aside_if_bad};
+use crate::storage::{
+    Piece, Stake, free_memory, is_corrupt, is_out_of_space, set_log_aside_if_bad,
+};
 
 impl Replica {
     /// Reads the files of a copy that is being opened.
     ///
-    /// A standby that keeps what it cannot read is opened all the same, because its owner's roll call may be waiting
-    /// for it. It then tells of the recovery point in its state file, and fails every use until it has read the rest.
+    /// A standby that keeps what it cannot read, or has no room to fold, is opened all the same, because its owner's roll
+    /// call may be waiting for it. It tells of the newest point that it has found, and fails every use until it has folded that.
     pub(super) fn load(&self) -> io::Result<()> {
+        let lacks_room_to_fold = |error: &io::Error| {
+            is_out_of_space(error)
+                && self.folder.lock().has_found_points
+                && !self.patience.is_owner()
+        };
         match self.begin_stream() {
-            Err(error) if is_kept_unread(&error) => {
+            Err(error) if is_kept_unread(&error) || lacks_room_to_fold(&error) => {
+                // The owner may lack flushed writes that are in the tail.
+                let tail = self.tail()?.position;
                 let (point, mut points) = (self.state.get().point, self.points.lock());
+                points.doubtful_tail = tail;
                 (points.newest, points.durable) =
                     (points.newest.or(point), points.durable.or(point));
                 *self.unread.lock() = Some(error.to_string());
@@ -35,6 +47,13 @@ impl Replica {
     /// Returns why this standby has not read its files since it was opened. This never waits for I/O.
     pub fn why_unread(&self) -> Option<String> {
         self.unread.lock().clone()
+    }
+
+    /// Whether this is a retired standby that has long been unable to read its newest points. Its image alone
+    /// may match no state that the disk ever had. This never waits for I/O.
+    pub fn has_only_its_image(&self) -> bool {
+        self.keeps_unreadable_points.load(SeqCst)
+            && self.state.get().epochs.validity != Validity::Live
     }
 
     /// Tries again to read those files. It blocks.
@@ -101,7 +120,9 @@ impl Replica {
             true => self.patience.judge(error),
             false => self.patience.judge_for(Stake::RecoveryPoint, error),
         };
-        let (point, area) = match applied.map_err(judge) {
+        let applied = applied.map_err(judge);
+        (self.keeps_unreadable_points).store(applied.as_ref().is_err_and(is_kept_unread), SeqCst);
+        let (point, area) = match applied {
             Ok((applied, area)) => (applied.or(point), area),
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby's staging is damaged; it will be compared by hash");
@@ -260,6 +281,7 @@ impl Replica {
                 if !is_sealed {
                     return Ok((None, StagingArea::Spill(spill)));
                 }
+                folder.has_found_points = true;
                 self.apply_spill(folder, spill)?;
                 Ok((None, StagingArea::Empty))
             }
@@ -276,6 +298,7 @@ impl Replica {
         log.sync_points()?;
         self.note_durable(&log);
         self.move_tail_out_of(&mut log)?;
+        folder.has_found_points = true;
         self.fold_up_to(folder, log.durable_ends())?;
         Self::move_pins_out_of(folder, &log)?;
         let point = log.durable_point();
