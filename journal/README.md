@@ -128,6 +128,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [one-write-path](one-write-path.md) | one way to write an image, and the rule that nothing blocks a thread with requests |
 | [provenance](provenance.md) | one verdict on whether a copy's files were put back, the seals, and when checksums are kept |
 | [checksums](checksums.md) | a checksum for each block, such that no crash makes a block look damaged, and what it costs |
+| [lasting-checksums](lasting-checksums.md) | checksums that outlast full drives, damage to their log and new images, and what a power cut still hides |
 | [lost-blocks](lost-blocks.md) | a lost sector travels as a mark in the image |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |

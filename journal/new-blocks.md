@@ -60,7 +60,7 @@ The rates were not measured. A replica that begins empty keeps [a log of its fil
 
 ## What remains
 
-- There is no map before `upgrade finish`, nor for an image that is in place, nor in the moment between a copy's creation and its first checksums.
+- There is no map if its file cannot be made. [A new copy's first writes](bugs/first-writes-have-no-map-of-holes.md) now have one.
 - While the map has no room or has met a bad sector, each write to a new block is synced at once instead. That leaves the time of this sync.
 - A flush that fails for another program is never heard of. The checksums then turn the block into an error, unless a crash comes first.
 - XFS may move a block that is no longer shared, if it lies within 128 KiB of one that was. Such a write is not listed.

@@ -50,6 +50,8 @@ pub struct Limits {
     pub open_region_bytes: u64,
     /// This many new checksums may wait in memory for their table. The default takes 8 to 20 MiB.
     pub pending_sums: usize,
+    /// This many damaged blocks are listed one by one. The others are kept as at most this many runs.
+    pub damaged_blocks: usize,
 }
 
 impl Limits {
@@ -101,6 +103,7 @@ impl Default for Limits {
             keeps_checksums: true,
             open_region_bytes: 16 << 20,
             pending_sums: 1 << 20,
+            damaged_blocks: 4096,
         }
     }
 }

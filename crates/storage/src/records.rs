@@ -43,6 +43,7 @@ pub struct Writer {
     prepared: u64,
     /// Where the file may take space from when the file system is full.
     reserve: Option<Arc<Reserve>>,
+    twin: Option<Arc<dyn File>>,
 }
 
 /// Reads a file's records in order, up to the first one that is not valid.
@@ -79,12 +80,23 @@ impl Writer {
             durable: 0,
             prepared: 0,
             reserve: None,
+            twin: None,
         }
     }
 
     /// Lets the file grow out of `reserve` when the file system is full, or with `None` forbids it.
     pub fn set_reserve(&mut self, reserve: Option<Arc<Reserve>>) {
         self.reserve = reserve;
+    }
+
+    /// Has each further record written to the same place in `twin` too, until that fails. It is never synced.
+    pub fn set_twin(&mut self, twin: Option<Arc<dyn File>>) {
+        self.twin = twin;
+    }
+
+    /// Returns the file of [`Writer::set_twin`], unless a write to it has failed.
+    pub fn twin(&self) -> Option<&Arc<dyn File>> {
+        self.twin.as_ref()
     }
 
     /// Returns the offset at which the next record will start.
@@ -104,8 +116,14 @@ impl Writer {
         let end = self.end_after(value, payload)?;
         let header = self.header(self.end, self.durable, value, payload);
         self.write_at(&[&header, value, payload], self.end)?;
-        self.end = end;
+        self.end_record(&[&header, value, payload], end);
         Ok(())
+    }
+
+    /// Follows the write of a record that consists of `parts`.
+    fn end_record(&mut self, parts: &[&[u8]], end: u64) {
+        let start = std::mem::replace(&mut self.end, end);
+        (self.twin).take_if(|twin| twin.write_at(parts, start).is_err());
     }
 
     /// Returns where the next record would end.
@@ -153,7 +171,7 @@ impl Writer {
         let [near, far] = [self.end, end.next_multiple_of(BLOCK_BYTES)]
             .map(|offset| self.header(offset, self.durable, &[], &[]));
         self.write_at(&[&near, padding_after(end), &far], self.end)?;
-        self.end = end;
+        self.end_record(&[&near], end);
         Ok(())
     }
 

@@ -316,7 +316,7 @@ impl Image {
             if self.checksums.is_none() || hole.is_empty() {
                 return Ok(data);
             } else if wrong.as_ref() == Some(&hole) {
-                // A listed block is no hole, so the list of damaged blocks is full.
+                // A damaged block is no hole, so the drive has reported this mismatch itself.
                 return Ok(wrong);
             }
             match block_on(self.check_hole(BlockRange::covering(hole.clone()))) {

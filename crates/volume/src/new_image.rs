@@ -1,20 +1,23 @@
 //! The image of a new disk, while it is being filled with its first contents.
+//!
+//! Its checksums are those of the data that it is given. So whatever its drive does to a block meanwhile is noticed.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use crate::checksums::{Checksums, sums_of};
 use crate::drive_queue::{CopyQueue, DriveQueue};
 use crate::history::FrozenView;
 use crate::image::{Image, Room, WriteBatch};
 use crate::storage::{Directory, File, expect_room};
-use crate::units::{BLOCK_BYTES, ByteRange, pieces};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, pieces};
 use crate::write_op::WriteOp;
 
 /// An image in a directory that holds no copy yet. Every method blocks.
 ///
-/// Nothing serves or opens such an image, even after a crash. It becomes a copy only when it is given to
-/// [`crate::Volume::create`], which syncs it first. This value must have been dropped by then.
+/// Nothing serves or opens such an image, even after a crash. It becomes a copy only when it has been
+/// [finished](NewImage::finish) and is given to [`crate::Volume::create_filled`]. This value must have been dropped by then.
 #[derive(Debug)]
 pub struct NewImage {
     directory: Arc<dyn Directory>,
@@ -32,9 +35,13 @@ impl NewImage {
     ) -> io::Result<Self> {
         let file = directory.create(name)?;
         file.set_length(size_bytes)?;
+        let image = match directory.limits().keeps_checksums {
+            true => Checksums::new_image(&directory, file, size_bytes)?,
+            false => Image::new(file, size_bytes, None).into(),
+        };
         Ok(Self {
             directory,
-            image: Image::new(file, size_bytes, None).into(),
+            image,
             turns: CopyQueue::new(drive),
         })
     }
@@ -45,6 +52,7 @@ impl NewImage {
         if !self.image.is_thick() {
             self.expect_room(writes.iter().map(|it| it.payload().len() as u64).sum())?;
         }
+        self.with_sums(|sums| sums.shed(false))?;
         (self.image).write_blocking(WriteBatch::of_copy(writes, &self.turns), Room::Free)
     }
 
@@ -56,8 +64,8 @@ impl NewImage {
             return Err(io::ErrorKind::Unsupported.into());
         }
         let file = frozen_view.image().file();
-        // The new disk's checksums will take its blocks as they are. A check after the sharing would
-        // miss a block that has been repaired in between.
+        // A check after the sharing would miss a block that has been repaired in between.
+        let mut sums = Vec::new();
         if frozen_view
             .image()
             .checksums()
@@ -66,10 +74,16 @@ impl NewImage {
             // This saves the check on a file system that cannot share.
             self.share_from(file, bytes.start..bytes.end.min(bytes.start + BLOCK_BYTES))?;
             for piece in pieces(bytes.clone(), 8 << 20) {
-                (frozen_view.image()).read_all(&Vec::from_iter(pieces(piece, 1 << 20)))?;
+                let data =
+                    (frozen_view.image()).read_all(&Vec::from_iter(pieces(piece, 1 << 20)))?;
+                sums.extend(sums_of(data.iter().map(|it| &it[..])));
             }
         }
         self.share_from(file, bytes.clone())?;
+        self.with_sums(|own| {
+            own.note_shared(bytes.start / BLOCK_BYTES, sums);
+            own.shed(false)
+        })?;
         // A block is saved before it changes. So each one that was shared too late is listed by now,
         // unless the reader has been disconnected.
         for piece in
@@ -111,16 +125,33 @@ impl NewImage {
 
     /// Makes `bytes` a hole again.
     pub fn erase(&self, bytes: ByteRange) -> io::Result<()> {
-        (self.image).write_blocking(WriteBatch::single(&WriteOp::zero(bytes)), Room::Free)
+        let blocks = BlockRange::inside(bytes.clone());
+        (self.image).write_blocking(WriteBatch::single(&WriteOp::zero(bytes)), Room::Free)?;
+        // A sharing that has failed may have left a hole without checksums.
+        (self.image.checksums()).inspect(|sums| sums.note_erased(blocks));
+        Ok(())
+    }
+
+    fn with_sums(&self, work: impl FnOnce(&Checksums) -> io::Result<()>) -> io::Result<()> {
+        self.image.checksums().map_or(Ok(()), |sums| work(sums))
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
         expect_room(&*self.directory, bytes)
     }
 
-    /// Makes the image durable. A later sync through another descriptor might not hear of a failure.
+    /// Does most of the work of [`NewImage::finish`] for the writes so far.
     pub fn sync(&self) -> io::Result<()> {
+        self.with_sums(|sums| sums.shed(true))?;
         self.image.sync()
+    }
+
+    /// Makes the image and its checksums durable. A later sync through another descriptor might not hear of a failure.
+    /// Nothing may be written afterwards.
+    pub fn finish(&self) -> io::Result<()> {
+        self.with_sums(Checksums::finish)?;
+        // The time of the last write shows that the checksums are this image's.
+        self.image.sync_attributes()
     }
 }
 

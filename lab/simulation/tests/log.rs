@@ -15,7 +15,9 @@ use tidewater_simulation::{BadSector, Disk, Fault, SilentFault, interleaved, new
 use tidewater_volume::log::{Form, Record};
 use tidewater_volume::storage::Directory;
 use tidewater_volume::storage::Piece;
-use tidewater_volume::{BLOCK_BYTES, TrackerTask, Volume, WriteOp, block_on};
+use tidewater_volume::{
+    BLOCK_BYTES, PackedBlocks, ResumeState, Tracker, TrackerTask, Volume, WriteOp, block_on,
+};
 
 const LOG: &str = "log";
 /// A log begins with two receipts, and its first record takes two blocks.
@@ -469,4 +471,43 @@ fn a_log_goes_with_the_last_reason_to_keep_it() {
         disk.open(Path::new(LOG)).unwrap().is_none() && disk.used_memory(Piece::Writes).is_empty()
     );
     assert_eq!(contents(&reopen(&disk, Fault::PowerCut).unwrap())[0], 1);
+}
+
+#[test]
+fn no_erased_end_of_the_change_index_or_of_the_log_hides_a_write_from_a_peers_backlog() {
+    seeds(0..300, || {
+        let (disk, volume) = owner(4 << 20);
+        let peer = ResumeState::new(CopyId(2), 1, false);
+        let backlog = |it: &Arc<Tracker>| it.reset_peer_tracker(peer, PackedBlocks::default());
+        volume.track(backlog).unwrap();
+        let (tracker, mut last_record) = (volume.tracker().unwrap(), Vec::new());
+        for value in 0..fastrand::u8(1..6) {
+            // The log has only the places of a large write.
+            let write = data(0, [4096, 2 << 20][fastrand::usize(..2)], value);
+            last_record = blocks_changed_by(&disk, || commit(&volume, &write).unwrap());
+            fastrand::bool().then(|| tracker.record_sync().unwrap());
+        }
+        let newest = tracker.applied_sequence();
+        fastrand::bool().then(|| volume.close().unwrap());
+
+        let names = disk.list().into_iter().map(|(name, _)| name);
+        let index = names
+            .into_iter()
+            .find(|it| it.to_string_lossy().starts_with("intents"));
+        let (name, blocks) = match index.filter(|_| fastrand::bool()) {
+            Some(index) => {
+                let last = disk.used_bytes(&index).last().unwrap() / BLOCK_BYTES;
+                (index, Vec::from_iter(last.saturating_sub(1)..=last))
+            }
+            None => (LOG.into(), last_record),
+        };
+        (blocks.into_iter()).for_each(|block| disk.spoil(&name, block, BadSector::Erased));
+        if let Some(tracker) = reopen(&disk, Fault::PowerCut)
+            .ok()
+            .and_then(|it| it.tracker())
+        {
+            let has_backlog = tracker.peer_tracker(CopyId(2)).is_some();
+            assert!(!has_backlog || tracker.applied_sequence() >= newest);
+        }
+    });
 }

@@ -48,6 +48,11 @@ pub(super) async fn keep_mended(copy: &LocalCopy, sums: &Arc<Checksums>) {
     let mut pause = PAUSE_MIN;
     loop {
         sleep(PAUSE_MIN).await;
+        if sums.has_unlisted_damage()
+            && let Err(error) = run(sums, Checksums::list_more_damage).await
+        {
+            tracing::debug!(%error, "cannot read further damaged blocks");
+        }
         let damaged = sums.damaged_blocks();
         if damaged.is_empty() || (damaged == tried && tried_at.elapsed() < pause) {
             continue;

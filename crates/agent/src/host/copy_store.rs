@@ -387,7 +387,9 @@ impl CopyStore {
         let directory = self.end_filling(copy)?;
         let image = directory.0.join(IMAGE_FILE);
         filled.expect_at(&image)?;
-        let volume = self.create(directory, &record, copy)?;
+        let identity = self.enroll(&record, copy)?;
+        let directory = self.drive.with_reserve(directory.0);
+        let volume = Volume::create_filled(directory, &identity, record.size_bytes)?;
         filled.expect_at(&image)?;
         Ok(volume)
     }
@@ -416,7 +418,12 @@ impl CopyStore {
         };
         expect_ours()?;
         let frozen_view = if held.is_none() && source.epochs().won == Epoch::UNINITIALIZED {
-            source.replica().open_frozen_view(u64::MAX)?
+            // The copy's report has had the operator warned by now. Its log stays, since the drive may yet read that.
+            let may_use_image = source.replica().has_only_its_image();
+            match source.replica().open_frozen_view(u64::MAX) {
+                Err(_) if may_use_image && source.replica().has_only_its_image() => None,
+                opened => opened?,
+            }
         } else {
             held
         };
@@ -464,7 +471,7 @@ impl CopyStore {
         }
         expect_ours()?;
         // Only the file through which they were written knows whether the drive has dropped them.
-        image.sync()?;
+        image.finish()?;
         drop(image);
         let volume = self.create_filled(record, &filled)?;
         volume.unreadable().note_lost(volume.image(), &lost);

@@ -116,8 +116,8 @@ pub(super) fn complete(
 }
 
 /// Copies the blocks that `copy` has kept from repairs and comparisons, unless an earlier call has copied them as they
-/// are. They can be as large as the image, so the first call comes before the copy is closed. Only a replica adds
-/// any, and it then lengthens their list.
+/// are. They can be as large as the image, so the first call comes before the copy is closed. Whatever adds
+/// any also lengthens their list.
 pub(super) fn copy_replaced_blocks(copy: &LocalCopy, to: &CopyStore) -> io::Result<()> {
     let old = LocalDirectory(copy_directory(&copy.drive.path, copy.id()));
     let new = to.drive.with_reserve(to.path(copy.id()));
@@ -194,7 +194,7 @@ fn other_files(copy: &LocalCopy) -> io::Result<Vec<(PathBuf, u64)>> {
         let name = entry.file_name();
         // Such a file only keeps a bad sector of the old drive out of use.
         let is_unreadable = name.as_encoded_bytes().starts_with(b"bad-sector.");
-        // A table of checksums is too large to copy while the guest waits, so they are computed anew.
+        // The new image has been given its own checksums, with its data.
         let has_checksums = tidewater_volume::CHECKSUM_FILES
             .iter()
             .any(|it| name == *it);

@@ -221,7 +221,11 @@ impl MappedFile {
         let mut head = self.head.lock();
         if let Some(Head { place, start }) = &*head {
             let (first, later) = start.split_at(start.len().min(in_memory(BLOCK_BYTES)));
-            let parts = [(later, PATH_BYTES + BLOCK_BYTES), (first, PATH_BYTES), (place, 0)];
+            let parts = [
+                (later, PATH_BYTES + BLOCK_BYTES),
+                (first, PATH_BYTES),
+                (place, 0),
+            ];
             let written = (parts.iter()).try_for_each(|(it, at)| self.file.write_all_at(it, *at));
             if written.is_err() {
                 let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;

@@ -4,22 +4,97 @@
 //! and that the guest then writes that very sector. [`BlockDamage::right`] now fits no data, since it has taken in the
 //! flip. But in the block's own place, the table has the sum of the block before its damage and of the written sectors.
 //! That *proof* recognizes a copy which has missed the write, and whose other sectors are therefore right.
+//!
+//! Invariant: a block that was found to be wrong is never taken as it is. Beyond the limit of their list, such blocks are
+//! kept as runs, and too many runs are joined. A sound block in a run passes its checksum as before, and fails only if
+//! that is lost.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tidewater_bitmap::RangeSet;
 use tidewater_device::SECTOR_BYTES;
 
 use super::table::sums_of;
-use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory};
 
-/// The damaged blocks of an image, by their numbers.
-pub(super) type DamagedBlocks = BTreeMap<u64, BlockDamage>;
+/// The damaged blocks of an image.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct DamagedBlocks {
+    /// Those that can be repaired now, by their numbers.
+    pub listed: BTreeMap<u64, BlockDamage>,
+    /// Those for which the list had no room, and perhaps sound ones between them.
+    pub unlisted: RangeSet,
+}
+
+impl DamagedBlocks {
+    pub(super) fn is_empty(&self) -> bool {
+        self.listed.is_empty() && self.unlisted.is_empty()
+    }
+
+    pub(super) fn contains(&self, block: u64) -> bool {
+        self.first_in(BlockRange::single(block)).is_some()
+    }
+
+    pub(super) fn first_in(&self, blocks: BlockRange) -> Option<u64> {
+        let listed = self.listed.range(blocks.numbers()).next().map(|it| *it.0);
+        let unlisted = self.unlisted.overlapping(blocks.numbers()).next();
+        listed.into_iter().chain(unlisted.map(|it| it.start)).min()
+    }
+
+    /// Notes that `block` lacks the contents that have the checksum `right`, however long the list is.
+    pub(super) fn list(&mut self, block: u64, right: u32) {
+        let overwritten = 0;
+        (self.listed.entry(block)).or_insert(BlockDamage { right, overwritten });
+        self.unlisted.remove(block..block + 1);
+    }
+
+    /// Like [`DamagedBlocks::list`], but the list takes at most `count_max` blocks.
+    pub(super) fn add(&mut self, block: u64, right: u32, count_max: usize) {
+        if self.listed.len() < count_max {
+            self.list(block, right);
+        } else if !self.listed.contains_key(&block) {
+            self.unlisted.insert(block..block + 1);
+        }
+    }
+
+    pub(super) fn remove(&mut self, blocks: BlockRange) {
+        self.listed.retain(|block, _| !blocks.contains(*block));
+        self.unlisted.remove(blocks.numbers());
+    }
+
+    pub(super) fn extend(&mut self, other: &Self) {
+        self.listed.extend(&other.listed);
+        self.unlisted.extend(other.unlisted.iter());
+    }
+
+    /// If there are more than `count_max` runs, fills the smaller half of the gaps between them.
+    pub(super) fn join_runs(&mut self, count_max: usize) {
+        while self.unlisted.range_count() > count_max.max(1) {
+            let pairs = self.unlisted.iter().zip(self.unlisted.iter().skip(1));
+            let mut gaps = Vec::from_iter(pairs.map(|(run, next)| run.end..next.start));
+            gaps.sort_by_key(|gap| gap.end - gap.start);
+            gaps.truncate(gaps.len().div_ceil(2));
+            self.unlisted.extend(gaps);
+        }
+    }
+
+    /// Whether all that `earlier` says is still true.
+    pub(super) fn upholds(&self, earlier: &Self) -> bool {
+        let mut gone = earlier.unlisted.clone();
+        self.unlisted.iter().for_each(|run| gone.remove(run));
+        (earlier.listed.iter()).all(|(block, damage)| self.listed.get(block) == Some(damage))
+            && gone
+                .iter()
+                .flatten()
+                .all(|it| self.listed.contains_key(&it))
+    }
+}
 
 /// What a damaged block should hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct BlockDamage {
-    /// Its checksum, provided that no sector in `overwritten` was one of the wrong ones.
+    /// Its checksum, provided that no sector in `overwritten` was one of the wrong ones. If that has been lost, no data fits.
     pub right: u32,
     /// One bit for each sector that has been written since the damage was found, and so is right in the image.
     pub overwritten: u8,

@@ -21,9 +21,6 @@ use crate::storage::{
 };
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, pieces, within};
 
-/// Reads list no more damaged blocks than this, and fail at the others all the same. The value is a judgement.
-const DAMAGED_BLOCKS_MAX: usize = 4096;
-
 /// A block of which a write changes only a part.
 struct Edge {
     block: u64,
@@ -51,18 +48,24 @@ impl Checksums {
         blocks: BlockRange,
         correct: fn(&State, BlockRange, &mut [u32]),
     ) -> io::Result<Vec<u32>> {
-        let (pages, mut loaded) = (pages_of(blocks), Vec::new());
+        let (pages, mut loaded, mut unreadable) = (pages_of(blocks), Vec::new(), Vec::new());
         loop {
             let generations = {
                 let mut state = self.state.lock();
-                loaded.iter().for_each(|page| state.admit(page));
+                let patience = || self.directory.limits().unreadable_time;
+                for page @ ((number, _), _) in &loaded {
+                    if !unreadable.contains(number) || state.gives_up_page(*number, patience()) {
+                        state.admit(page);
+                    }
+                }
                 if let Some(mut sums) = state.look_up(blocks, &loaded) {
                     correct(&state, blocks, &mut sums);
                     return Ok(sums);
                 }
                 Vec::from_iter(pages.clone().map(|page| state.sums.generation(page)))
             };
-            let stored =
+            let stored;
+            (stored, unreadable) =
                 table::read(self.table.get(), self.table_salt, pages.start, &generations).await?;
             let stored = stored.chunks(in_memory(PAGE_BLOCKS)).map(Page::from);
             loaded = pages.clone().zip(generations).zip(stored).collect();
@@ -80,14 +83,11 @@ impl Checksums {
         let (data, mut right) = (data?, right?);
         let found = sums_of([&data[..]]);
         if right.contains(&UNKNOWN) {
-            self.state.lock().postponed.remove(blocks.numbers());
-        }
-        for (right, found) in right
-            .iter_mut()
-            .zip(&found)
-            .filter(|(it, _)| **it == UNKNOWN)
-        {
-            *right = *found;
+            let mut state = self.state.lock();
+            state.adopt(blocks, &found, &mut right);
+            if !right.contains(&UNKNOWN) {
+                state.postponed.remove(blocks.numbers());
+            }
         }
         Ok((data, found, right))
     }
@@ -114,7 +114,7 @@ impl Checksums {
                     (found[0], right[0])
                 }
                 Err(error) if !is_media_error(&error) => return Err(error),
-                Err(error) if self.state.lock().damaged.contains_key(&block.start) => {
+                Err(error) if self.state.lock().damaged.contains(block.start) => {
                     return Err(error);
                 }
                 Err(_) => (UNKNOWN, UNKNOWN),
@@ -127,16 +127,18 @@ impl Checksums {
 
     /// Notes which of `blocks` are damaged, and that the others are not. The caller holds their range.
     pub(super) fn judge(&self, blocks: BlockRange, found: &[u32], right: &[u32]) {
+        let count_max = self.directory.limits().damaged_blocks;
         let mut state = self.state.lock();
         for (block, (found, right)) in blocks.numbers().zip(found.iter().zip(right)) {
             if found == right {
+                state.damaged.unlisted.remove(block..block + 1);
                 // The list may have been all that knew this checksum.
-                if state.damaged.remove(&block).is_some() {
+                if state.damaged.listed.remove(&block).is_some() {
                     let (first, sums) = (block, vec![*right]);
                     state.change(SumsChange::Written { first, sums });
                 }
-            } else if state.damaged.len() < DAMAGED_BLOCKS_MAX {
-                state.note_damage(block, *right);
+            } else {
+                state.damaged.add(block, *right, count_max);
             }
         }
     }
@@ -332,7 +334,7 @@ impl Checksums {
             let sum = &mut sums[in_memory(block - blocks.start)];
             *sum = found.map_or(UNKNOWN, |_| *sum);
             let mut is_sound = true;
-            if let Some(damage) = state.damaged.get_mut(&block) {
+            if let Some(damage) = state.damaged.listed.get_mut(&block) {
                 // The right checksum changes by as much as the wrong one does.
                 let change = found.map_or(0, |found| found ^ *sum);
                 let replaced = sectors_in(block, &bytes) & !damage.overwritten;
@@ -384,11 +386,17 @@ impl Checksums {
                     self.judge(BlockRange::single(block), &found, &right);
                     if found != right {
                         // However long the list is, since the write would otherwise give the damage a checksum.
-                        self.state.lock().note_damage(block, right[0]);
+                        self.state.lock().damaged.list(block, right[0]);
                     }
                     (old, Some(found[0]))
                 }
-                Err(error) if is_media_error(&error) => (zeroes(in_memory(BLOCK_BYTES)), None),
+                Err(error) if is_media_error(&error) => {
+                    let damaged = &mut self.state.lock().damaged;
+                    if damaged.contains(block) {
+                        damaged.list(block, UNKNOWN);
+                    }
+                    (zeroes(in_memory(BLOCK_BYTES)), None)
+                }
                 Err(error) => return Err(error),
             };
             let proof = match self.is_partly_overwritten(block) {
@@ -408,9 +416,9 @@ impl Checksums {
     /// Returns the file's first `data` in `bytes`, or an earlier damaged block. That is never a hole, or it would be copied as
     /// zeroes and no trim would reach it.
     fn or_damage(&self, data: Option<u64>, bytes: &ByteRange) -> Option<u64> {
-        let state = self.state.lock();
-        let damaged = state.damaged.range(bytes.start / BLOCK_BYTES..).next();
-        let damaged = damaged.map(|(block, _)| bytes.start.max(block * BLOCK_BYTES));
+        let rest = BlockRange::new(bytes.start / BLOCK_BYTES, u64::MAX);
+        let damaged = self.state.lock().damaged.first_in(rest);
+        let damaged = damaged.map(|block| bytes.start.max(block * BLOCK_BYTES));
         (data.into_iter().chain(damaged).min()).filter(|at| *at < bytes.end)
     }
 

@@ -1,6 +1,7 @@
 //! The file `sums.log`, which says which blocks may be changing, and has the checksums that the table lacks.
 //!
-//! Without this file no checksum counts. So whatever cannot be written to it is made good by *retiring* it, which
+//! Without this file no checksum counts. So it has a [twin](super::twin), and may [take from the reserve](super::room).
+//! Whatever cannot be written to it even so is made good by *retiring* it, which
 //! takes no space: it becomes `sums.old`, of which only the list of damaged blocks counts.
 //!
 //! Known damage outlasts the checksums. While there is any, `sums.old` is a short log with just that list, so the blocks
@@ -12,18 +13,19 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_bitmap::RangeSet;
 
 use super::damage::{BlockDamage, DamagedBlocks};
 use super::listing::Listing;
 use super::sums::{Sums, SumsChange};
-use super::{DRAFT_FILE, LOG_FILE, RETIRED_FILE, remove_files};
+use super::twin::TwinReader;
+use super::{DRAFT_FILE, LOG_FILE, RETIRED_FILE, TWIN_DRAFT_FILE, TWIN_FILE, remove_files, room};
 use crate::error::{Corruption, VolumeError};
 use crate::provenance::seal;
 use crate::storage::{
-    Directory, File, Reader, Writer, is_corrupt, is_media_error, is_out_of_space, read_around,
-    sync_and_evict,
+    Directory, File, Writer, is_corrupt, is_media_error, is_out_of_space, sync_and_evict,
 };
 use crate::units::{BlockRange, Runs};
 
@@ -50,6 +52,47 @@ pub(super) struct Settlement {
     pub open: Runs,
     /// The blocks that are known to be wrong.
     pub damaged: BTreeMap<u64, BlockDamage>,
+    /// Those for which that list had no room. They are the record's payload, which earlier releases pass over.
+    #[serde(skip)]
+    pub unlisted: Runs,
+}
+
+impl Settlement {
+    pub(super) fn with(self, damaged: &DamagedBlocks) -> Self {
+        Self {
+            damaged: damaged.listed.clone(),
+            unlisted: runs_of(&damaged.unlisted),
+            ..self
+        }
+    }
+
+    pub(super) fn damage(&self) -> DamagedBlocks {
+        DamagedBlocks {
+            listed: self.damaged.clone(),
+            unlisted: self.unlisted.iter().map(|run| run.numbers()).collect(),
+        }
+    }
+}
+
+impl SumsEntry {
+    fn payload(&self) -> io::Result<Vec<u8>> {
+        match self {
+            Self::Settled(it) if !it.unlisted.is_empty() => {
+                Ok(postcard::to_stdvec(&it.unlisted).map_err(VolumeError::Encoding)?)
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    fn of_record((mut entry, payload): (Self, Bytes)) -> io::Result<Self> {
+        if let Self::Settled(settlement) = &mut entry
+            && !payload.is_empty()
+        {
+            settlement.unlisted =
+                postcard::from_bytes(&payload).map_err(Corruption::Undecodable)?;
+        }
+        Ok(entry)
+    }
 }
 
 /// What a log holds.
@@ -93,20 +136,21 @@ impl Log {
         };
         // The last entry may be only in the page cache.
         sync_and_evict(&*file)?;
-        let (mut reader, salt) = reader_of(Arc::clone(&file))?;
-        let mut end = LogEnd { salt, entries: 0 };
+        let mut reader = TwinReader::new(directory, Arc::clone(&file))?;
+        let (salt, entries) = (reader.salt, 0);
+        let mut end = LogEnd { salt, entries };
         let (mut sums, mut opened) = (Sums::default(), Runs::new());
         let (mut last, mut summary_bytes, mut listing) = (None, None, None);
-        while let Some((entry, _)) = reader.read()? {
+        while let Some(record) = reader.read()? {
             end.entries += 1;
-            match entry {
+            match SumsEntry::of_record(record)? {
                 SumsEntry::Opened(runs) => opened.extend(runs),
                 SumsEntry::Listed(records) => listing = records,
                 SumsEntry::Changed(changes) => changes.iter().for_each(|it| sums.apply(it)),
                 SumsEntry::Settled(settlement) => {
                     opened.clear();
                     last = Some(settlement);
-                    summary_bytes.get_or_insert(reader.offset());
+                    summary_bytes.get_or_insert(reader.offset);
                 }
             }
         }
@@ -115,12 +159,12 @@ impl Log {
         };
         let open = RangeSet::from_iter(last.open.iter().chain(&opened).map(|run| run.numbers()));
         last.open = runs_of(&open);
-        let mut writer = match reader.finish_and_erase(directory.reserve()) {
+        let mut writer = match reader.reader().finish_and_erase(directory.reserve()) {
             // Every later attempt would meet the same bad sector.
             Err(error) if is_media_error(&error) => return Ok(None),
             writer => writer?,
         };
-        writer.set_reserve(None);
+        reader.pass_twin_to(directory, &mut writer)?;
         seal::put_on(&*file, 0);
         Ok(Some((
             Self::Open {
@@ -169,6 +213,7 @@ impl Log {
             }
         }
         *self = Self::Broken;
+        directory.remove(Path::new(TWIN_FILE)).ok();
         // An earlier try may have renamed it, and a file system may be too full even for that.
         (directory.rename(Path::new(LOG_FILE), Path::new(RETIRED_FILE)))
             .or_else(|_| remove_files(directory, &[LOG_FILE]))
@@ -191,15 +236,23 @@ impl Log {
         }
     }
 
+    /// Whether the log and its twin both have every entry.
+    pub(super) fn is_whole(&self) -> bool {
+        matches!(self, Self::Open { writer, .. } if writer.twin().is_some())
+    }
+
     /// Whether [`Log::replace`] is due.
-    pub(super) fn wants_summary(&self, slack_bytes: u64) -> bool {
+    pub(super) fn wants_summary(&self, slack_bytes: u64, wants_twin: bool) -> bool {
         match self {
             Self::Absent | Self::Broken => true,
             Self::Open {
                 writer,
                 summary_bytes,
                 ..
-            } => writer.length() > 2 * summary_bytes + slack_bytes,
+            } => {
+                writer.length() > 2 * summary_bytes + slack_bytes
+                    || (wants_twin && !self.is_whole())
+            }
             Self::Closed => false,
         }
     }
@@ -211,22 +264,31 @@ impl Log {
         entries: impl IntoIterator<Item = SumsEntry>,
         announce: impl FnOnce(LogEnd),
     ) -> io::Result<()> {
-        let (mut count, mut damaged) = (0, DamagedBlocks::new());
+        let (mut count, mut damaged) = (0, DamagedBlocks::default());
         let entries = entries.into_iter().inspect(|entry| {
             count += 1;
             if let SumsEntry::Settled(settlement) = entry {
-                damaged.clone_from(&settlement.damaged);
+                damaged = settlement.damage();
             }
         });
-        let (writer, salt) = write_draft(directory, entries)?;
+        let twin_draft = Path::new(TWIN_DRAFT_FILE);
+        let (mut writer, salt) = write_draft(directory, directory.create(twin_draft).ok(), entries)
+            .inspect_err(|_| drop(directory.remove(twin_draft)))?;
         let end = LogEnd {
             salt,
             entries: count,
         };
         announce(end);
         *self = Self::Broken;
-        directory.rename(Path::new(DRAFT_FILE), Path::new(LOG_FILE))?;
+        room::spend(directory, 0, || {
+            directory.rename(Path::new(DRAFT_FILE), Path::new(LOG_FILE))
+        })?;
+        if directory.rename(twin_draft, Path::new(TWIN_FILE)).is_err() {
+            writer.set_twin(None);
+        }
         directory.sync()?;
+        // Whatever has filled the drive would take the space of the old log.
+        directory.reserve().refill().ok();
         // This frees the space of a retired log.
         match damaged.is_empty() {
             true => directory.remove(Path::new(RETIRED_FILE)).ok(),
@@ -248,13 +310,13 @@ pub(super) fn read_damage(
     name: &str,
 ) -> io::Result<Option<DamagedBlocks>> {
     let read = |file| {
-        let (mut reader, mut damaged) = (reader_of(file)?.0, None);
-        while let Some((entry, _)) = reader.read()? {
-            if let SumsEntry::Settled(settlement) = entry {
-                damaged = Some(settlement.damaged);
+        let (mut reader, mut damaged) = (TwinReader::alone(file)?, None);
+        while let Some(record) = reader.read()? {
+            if let SumsEntry::Settled(settlement) = SumsEntry::of_record(record)? {
+                damaged = Some(settlement.damage());
             }
         }
-        reader.finish().map(|_| damaged)
+        Ok(damaged)
     };
     match directory.open(Path::new(name))?.map_or(Ok(None), read) {
         Err(error) if is_corrupt(&error) => Ok(None),
@@ -269,12 +331,9 @@ pub(super) fn store_damage(
     damaged: &DamagedBlocks,
     is_outdated: bool,
 ) -> io::Result<()> {
-    let list = SumsEntry::Settled(Settlement {
-        damaged: damaged.clone(),
-        ..Settlement::default()
-    });
+    let list = SumsEntry::Settled(Settlement::default().with(damaged));
     let store = || {
-        write_draft(directory, [list])?;
+        write_draft(directory, None, [list])?;
         directory.rename(Path::new(DRAFT_FILE), Path::new(RETIRED_FILE))?;
         directory.sync()
     };
@@ -289,28 +348,23 @@ pub(super) fn store_damage(
 /// Writes a log with `entries` under the draft's name, and returns its writer and its salt.
 fn write_draft(
     directory: &dyn Directory,
+    twin: Option<Arc<dyn File>>,
     entries: impl IntoIterator<Item = SumsEntry>,
 ) -> io::Result<(Writer, u64)> {
     let (draft, salt) = (Path::new(DRAFT_FILE), directory.salt()?);
-    let file = directory.create(draft)?;
+    let file = room::spend(directory, 0, || directory.create(draft))?;
     seal::put_on(&*file, 0);
     let mut writer = Writer::new(file, salt);
+    writer.set_twin(twin);
     write(directory, &mut writer, entries).inspect_err(|_| drop(directory.remove(draft)))?;
     Ok((writer, salt))
 }
 
-fn reader_of(file: Arc<dyn File>) -> io::Result<(Reader, u64)> {
-    let mut salt = [0; 8];
-    read_around(&file, &mut salt, 0)?;
-    let salt = u64::from_le_bytes(salt);
-    Ok((Reader::new(file, salt), salt))
-}
-
 /// Returns the entries of a log, which must reach at least to the offset `durable`.
 fn read_entries(file: Arc<dyn File>, durable: u64) -> io::Result<Vec<SumsEntry>> {
-    let (mut reader, mut entries) = (reader_of(file)?.0, Vec::new());
-    while let Some((entry, _)) = reader.read()? {
-        entries.push(entry);
+    let (mut reader, mut entries) = (TwinReader::alone(file)?.reader(), Vec::new());
+    while let Some(record) = reader.read()? {
+        entries.push(SumsEntry::of_record(record)?);
     }
     match reader.offset() {
         offset if offset < durable => Err(Corruption::DamagedLog { offset }.into()),
@@ -323,8 +377,14 @@ fn write(
     writer: &mut Writer,
     entries: impl IntoIterator<Item = impl Borrow<SumsEntry>>,
 ) -> io::Result<()> {
-    (entries.into_iter()).try_for_each(|entry| writer.append(entry.borrow(), &[]))?;
+    for entry in entries {
+        writer.set_reserve(room::reserve(directory));
+        writer.append(entry.borrow(), &entry.borrow().payload()?)?;
+    }
+    // The zeroes only save time.
+    writer.set_reserve(None);
     writer.prepare(directory.limits().log_step_bytes)?;
+    writer.set_reserve(room::reserve(directory));
     writer.sync_and_prove_twice()?;
     // Without a durable proof, damage to the last entry would pass for a torn write, and the blocks that it has
     // opened would be held against their old checksums.

@@ -26,11 +26,15 @@ mod damage;
 mod file;
 mod listing;
 mod log;
+mod new_image;
 mod pending;
+mod repair;
+mod room;
 mod state;
 mod stored;
 mod sums;
 mod table;
+mod twin;
 mod upkeep;
 mod written;
 
@@ -40,6 +44,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
+use tidewater_bitmap::RangeSet;
 use tidewater_ownership::DiskName;
 
 pub use self::cache::set_checksum_cache_bytes;
@@ -66,12 +71,16 @@ use crate::write_op::WriteOp;
 pub(crate) const LOG_FILE: &str = "sums.log";
 const DRAFT_FILE: &str = "sums.new";
 const RETIRED_FILE: &str = "sums.old";
+const TWIN_FILE: &str = "sums.twin";
+const TWIN_DRAFT_FILE: &str = "sums.twin.new";
 const TABLE_FILE: &str = "sums";
 /// The files that hold an image's checksums and the map of its holes. They are true only of that very image.
-pub const CHECKSUM_FILES: [&str; 5] = [
+pub const CHECKSUM_FILES: [&str; 7] = [
     RETIRED_FILE,
     LOG_FILE,
     DRAFT_FILE,
+    TWIN_FILE,
+    TWIN_DRAFT_FILE,
     TABLE_FILE,
     HOLE_MAP_FILE,
 ];
@@ -85,7 +94,10 @@ const REGIONS_MAX: u64 = 256;
 #[derive(Debug)]
 pub struct Checksums {
     directory: Arc<dyn Directory>,
-    disk: DiskName,
+    /// The name of the disk, for messages.
+    disk: String,
+    /// Whether the image is [being filled](new_image), and so belongs to no copy yet.
+    is_new: bool,
     is_started: AtomicBool,
     has_ever_failed: AtomicBool,
     /// The image's own file, and its length.
@@ -148,9 +160,10 @@ impl Checksums {
                 let first = Settlement {
                     table_salt: directory.salt()?,
                     open: Vec::from_iter(data.map(|start| BlockRange::covering(start..length))),
-                    damaged: read_damage(&**directory, RETIRED_FILE)?.unwrap_or_default(),
                     ..Settlement::default()
                 };
+                let first =
+                    first.with(&read_damage(&**directory, RETIRED_FILE)?.unwrap_or_default());
                 (
                     Log::Absent,
                     Logged {
@@ -160,7 +173,7 @@ impl Checksums {
                 )
             }
         };
-        let (mut state, mut changes) = (State::default(), Vec::new());
+        let (mut state, mut changes, damaged) = (State::default(), Vec::new(), last.damage());
         if let Some(end) = log.end() {
             if let Some(listed) = Written::recover(&**directory, end)? {
                 let written = listed.blocks();
@@ -180,36 +193,58 @@ impl Checksums {
                     vec![BlockRange::covering(0..length)]
                 }));
             }
+            // No write to such a block has ended before its checksum was logged, and without that it could not be repaired.
+            let mut open = RangeSet::from_iter(last.open.iter().map(|run| run.numbers()));
+            damaged.unlisted.iter().for_each(|run| open.remove(run));
+            last.open = runs_of(&open);
             // A crash may have come between a settling and the change of that list.
-            if read_damage(&**directory, RETIRED_FILE)?.unwrap_or_default() != last.damaged {
-                state.has_outdated_list = store_damage(&**directory, &last.damaged, true).is_err();
+            if read_damage(&**directory, RETIRED_FILE)?.unwrap_or_default() != damaged {
+                state.has_outdated_list = store_damage(&**directory, &damaged, true).is_err();
             }
         }
-        let is_started = (matches!(log, Log::Open { .. }) || !last.damaged.is_empty()).into();
+        let is_started = (matches!(log, Log::Open { .. }) || !damaged.is_empty()).into();
         let table = directory.open(Path::new(TABLE_FILE))?;
         table.as_ref().map_or(Ok(()), |table| table.claim())?;
         (state.sums, state.generation) = (sums, last.generation);
-        (state.damaged, state.confirmed) = (last.damaged.clone(), last.damaged);
+        (state.damaged, state.confirmed) = (damaged.clone(), damaged);
         changes.extend(last.open.into_iter().map(SumsChange::Unproven));
         let written = Written::create(&**directory, log.end().unwrap_or_default(), &changes);
         changes.into_iter().for_each(|change| state.change(change));
         (state.written, state.listings.stored) = (written, listing);
+        let (disk, salt) = (disk.to_string(), last.table_salt);
         Ok(Self {
-            directory: Arc::clone(directory),
-            disk: disk.clone(),
             is_started,
+            table: table.map_or_else(OnceLock::new, OnceLock::from),
+            ..Self::with(directory, disk, file, length, salt, log, state)
+        })
+    }
+
+    fn with(
+        directory: &Arc<dyn Directory>,
+        disk: String,
+        file: Arc<dyn File>,
+        length: u64,
+        table_salt: u64,
+        log: Log,
+        state: State,
+    ) -> Self {
+        Self {
+            directory: Arc::clone(directory),
+            disk,
+            is_new: false,
+            is_started: false.into(),
             has_ever_failed: false.into(),
             file,
             length: length.into(),
             image: OnceLock::new(),
-            table: table.map_or_else(OnceLock::new, OnceLock::from),
-            table_salt: last.table_salt,
+            table: OnceLock::new(),
+            table_salt,
             ranges: Arc::default(),
             upkeep: Upkeep::default(),
             settling: Mutex::default(),
             log: Mutex::new(log),
             state: Arc::new(Mutex::new(state)),
-        })
+        }
     }
 
     /// Whether the `wrong` bytes of the closed image in `file` are its drive's damage, and no sign of an older image.
@@ -261,7 +296,7 @@ impl Checksums {
             } else {
                 right[0]
             };
-            sums.state.lock().note_damage(block.start, right);
+            sums.state.lock().damaged.list(block.start, right);
         }
         let mut state = sums.state.lock();
         state.confirmed = state.damaged.clone();
@@ -288,7 +323,10 @@ impl Checksums {
             }
             None => {}
         }
-        remove_files(directory, &[LOG_FILE, DRAFT_FILE, TABLE_FILE])
+        remove_files(
+            directory,
+            &[LOG_FILE, DRAFT_FILE, TWIN_FILE, TWIN_DRAFT_FILE, TABLE_FILE],
+        )
     }
 
     /// Durably removes even the list of damaged blocks, for an image that is about to be overwritten or changed unchecked.
@@ -309,8 +347,10 @@ impl Checksums {
 
     /// Those would keep up neither the checksums nor the map of holes, which can therefore begin now.
     fn shut_out_older_versions(&self) -> io::Result<()> {
-        self.image()?.shut_out_older_versions()?;
-        self.file.start_hole_map(&self.directory);
+        if !self.is_new {
+            self.image()?.shut_out_older_versions()?;
+            self.file.start_hole_map(&self.directory);
+        }
         Ok(())
     }
 
@@ -372,11 +412,11 @@ impl Checksums {
         self.state.lock().postponed = Default::default();
     }
 
-    /// Returns the blocks that are known to be wrong, in order. This never waits for I/O.
+    /// Returns the blocks that are known to be wrong, in order, up to a limit. This never waits for I/O.
     pub fn damaged_blocks(&self) -> Vec<u64> {
         let state = self.state.lock();
-        let blocks = state.confirmed.keys().copied();
-        Vec::from_iter(blocks.filter(|block| state.damaged.contains_key(block)))
+        let blocks = state.confirmed.listed.keys().copied();
+        Vec::from_iter(blocks.filter(|block| state.damaged.listed.contains_key(block)))
     }
 
     /// Whether any read has failed its check since the image was opened.
@@ -470,6 +510,10 @@ impl Checksums {
 
     /// Like [`Log::append`], and keeps the list of written blocks with the log, wherever a kill strikes.
     fn append(&self, log: &mut Log, entries: Vec<SumsEntry>) -> io::Result<()> {
+        // A write may come before the first log, and needs the map of holes all the same.
+        if matches!(log, Log::Absent) {
+            self.shut_out_older_versions()?;
+        }
         self.follow(log, entries.len() as u64);
         log.append(&*self.directory, entries)?;
         self.follow(log, 0);

@@ -1,14 +1,16 @@
 //! What the readers, the writers and the upkeep of one image's checksums share. Nothing here does I/O.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use slab::Slab;
 use tidewater_bitmap::RangeSet;
 
 use super::cache::CachedPages;
-use super::damage::{BlockDamage, DamagedBlocks};
+use super::damage::DamagedBlocks;
 use super::listing::Listings;
 use super::log::runs_of;
 use super::sums::{Sums, SumsChange, by_page, covers};
@@ -46,11 +48,15 @@ pub(super) struct State {
     /// What `damaged` held at the last settling that has ended, and at one that is under way.
     pub confirmed: DamagedBlocks,
     pub confirming: DamagedBlocks,
+    /// Whether a block in any of those has been written since the last settling began.
+    pub has_written_damage: bool,
     /// Whether `sums.old` may call a block damaged that has been written or repaired since.
     pub has_outdated_list: bool,
     /// The generation that a merge gives to its pages.
     pub generation: u32,
     cache: CachedPages,
+    /// Since when the drive has failed the reads of each page of the table.
+    unreadable_pages: BTreeMap<u64, Instant>,
 }
 
 impl State {
@@ -101,14 +107,26 @@ impl State {
 
     /// Turns the `sums` that are stored for `blocks` into those that they should have.
     pub(super) fn correct(&self, blocks: BlockRange, sums: &mut [u32]) {
-        for (block, damage) in self.damaged.range(blocks.numbers()) {
+        for (block, damage) in self.damaged.listed.range(blocks.numbers()) {
             sums[in_memory(block - blocks.start)] = damage.right;
         }
+    }
+
+    /// Follows a failed read of `page`, and returns whether that has lasted for longer than `patience`. Errors that pass
+    /// must not cost its checksums.
+    pub(super) fn gives_up_page(&mut self, page: u64, patience: Duration) -> bool {
+        (self
+            .unreadable_pages
+            .entry(page)
+            .or_insert_with(Instant::now))
+        .elapsed()
+            >= patience
     }
 
     /// Takes in a page that has been read, unless it has changed meanwhile.
     pub(super) fn admit(&mut self, loaded: &LoadedPage) {
         let ((page, generation), stored) = loaded;
+        self.unreadable_pages.remove(page);
         if self.sums.generation(*page) != *generation {
             return;
         }
@@ -121,20 +139,27 @@ impl State {
         self.cache.insert(*page, *generation, Page::clone(stored));
     }
 
-    /// Notes that `block` lacks the contents that have the checksum `right`.
-    pub(super) fn note_damage(&mut self, block: u64, right: u32) {
-        if right != UNKNOWN {
-            let overwritten = 0;
-            (self.damaged.entry(block)).or_insert(BlockDamage { right, overwritten });
+    /// Takes each of `blocks` that has no `right` checksum as it was `found`, unless it is known to be damaged.
+    pub(super) fn adopt(&self, blocks: BlockRange, found: &[u32], right: &mut [u32]) {
+        for (block, (found, right)) in blocks.numbers().zip(found.iter().zip(right)) {
+            if *right == UNKNOWN && !self.damaged.contains(block) {
+                *right = *found;
+            }
         }
+    }
+
+    /// Whether a crash could leave other damage listed than there is.
+    pub(super) fn has_unsettled_damage(&self) -> bool {
+        self.damaged != self.confirmed || self.has_written_damage || !self.confirming.is_empty()
     }
 
     /// Notes that `blocks` have been replaced. Returns whether a crash could still bring any back as damaged.
     pub(super) fn clear_damage(&mut self, blocks: BlockRange) -> bool {
         let lists = [&self.damaged, &self.confirming, &self.confirmed];
-        let was_listed = (lists.iter()).any(|it| it.range(blocks.numbers()).next().is_some());
+        let was_listed = (lists.iter()).any(|it| it.first_in(blocks).is_some());
         if was_listed {
-            self.damaged.retain(|block, _| !blocks.contains(*block));
+            self.damaged.remove(blocks);
+            self.has_written_damage = true;
         }
         was_listed
     }

@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc;
 use tidewater_device::{Buffer, sector_hashes};
 
-use crate::storage::{File, Operation, is_media_error};
+use crate::storage::{File, Operation, is_media_error, zeroes};
 use crate::units::{BLOCK_BYTES, in_memory};
 
 const BLOCK: usize = 4096;
@@ -71,18 +71,28 @@ pub fn sums_of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<u32> {
 }
 
 /// Reads the pages from `first` on, which must have reached `generations`. Whatever is missing, damaged or older
-/// reads as [`UNKNOWN`]. A page of generation 0 describes only zeroes, whatever the file has.
+/// reads as [`UNKNOWN`]. A page of generation 0 describes only zeroes, whatever the file has. The numbers of the pages that
+/// the drive could not read are returned too.
 pub(super) async fn read(
     file: Option<&Arc<dyn File>>,
     salt: u64,
     first: u64,
     generations: &[u32],
-) -> io::Result<Vec<u32>> {
-    let bytes = bytes_of(first..first + generations.len() as u64);
-    let mut stored = None;
+) -> io::Result<(Vec<u32>, Vec<u64>)> {
+    let pages = first..first + generations.len() as u64;
+    let (mut stored, mut unreadable) = (None, Vec::new());
     if let Some(file) = file.filter(|_| generations.iter().any(|it| *it > 0)) {
-        match Arc::clone(file).submit(Operation::Read(bytes)).await {
-            Err(error) if is_media_error(&error) => {}
+        let read = |pages| Arc::clone(file).submit(Operation::Read(bytes_of(pages)));
+        match read(pages.clone()).await {
+            Err(error) if is_media_error(&error) => {
+                let all = stored.insert(zeroes(generations.len() * BLOCK));
+                for (page, place) in pages.zip(all.chunks_mut(BLOCK)) {
+                    match read(page..page + 1).await {
+                        Err(error) if is_media_error(&error) => unreadable.push(page),
+                        found => place.copy_from_slice(&found?),
+                    }
+                }
+            }
             found => stored = Some(found?),
         }
     }
@@ -105,7 +115,7 @@ pub(super) async fn read(
             None => sums.fill(UNKNOWN),
         }
     }
-    Ok(sums)
+    Ok((sums, unreadable))
 }
 
 /// Returns the write that stores `sums` in the pages from `first` on.

@@ -1,4 +1,4 @@
-//! The work beside guests' requests: settling, merging into the table, proving and repairing.
+//! The work beside guests' requests: settling, merging into the table, and proving.
 //! Every function here blocks, unless it says otherwise.
 //!
 //! A guest may be waiting for a close or a repair, so those wait for only one step of the other work. Suppose that a
@@ -12,21 +12,16 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_device::Buffer;
 
-use super::damage::sum_of_sectors;
 use super::listing::Listings;
 use super::log::{self, Log, Settlement, SumsEntry, runs_of};
 use super::state::State;
-use super::sums::{SumsChange, blocks_of};
+use super::sums::{SumsChange, blocks_of, pages_of};
 use super::table::{self, sums_of};
-use super::{Checksums, TABLE_FILE};
+use super::{Checksums, TABLE_FILE, room};
 use crate::error::VolumeError;
-use crate::storage::{
-    Access, File, Operation, block_on, expect_room, is_media_error, read_each_block,
-};
+use crate::storage::{Access, File, Operation, block_on, is_media_error, read_each_block};
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, in_memory};
 
 /// A region is closed once it has had no write for one or two periods of this many rounds. A shorter time would leave
@@ -37,7 +32,11 @@ const STEP_BLOCKS: u64 = 256;
 /// One entry of the log has at most this many changes.
 const ENTRY_CHANGES_MAX: usize = 4096;
 /// An idle disk keeps one part in this many of the pending checksums that a busy one may have.
-const IDLE_SHARE: usize = 64;
+pub(super) const IDLE_SHARE: usize = 64;
+/// A pending checksum takes at most this much of a log's summary.
+const SUMMARY_BYTES: u64 = 16;
+/// On a full drive a log's summary, and what follows it, may each take one part in this many of the room that is left.
+const ROOM_SHARE: u64 = 8;
 
 /// Lets one thread at a time do this work.
 #[derive(Debug, Default)]
@@ -49,7 +48,7 @@ pub(super) struct Upkeep {
 
 /// How far the work has got.
 #[derive(Debug, Default)]
-struct Progress {
+pub(super) struct Progress {
     rounds: u64,
     /// The page at which the sweep goes on, and the block at which proving does.
     merged_to: u64,
@@ -60,7 +59,7 @@ struct Progress {
 impl Checksums {
     /// Whether [`Checksums::keep_up`] has anything to do. This never waits for I/O.
     pub fn needs_upkeep(&self) -> bool {
-        let has_log = (self.log.try_lock()).is_some_and(|log| matches!(*log, Log::Open { .. }));
+        let has_log = (self.log.try_lock()).is_some_and(|log| log.is_whole());
         let state = self.state.lock();
         !(has_log && state.unlogged.is_empty() && state.open.is_empty())
             || state.damaged != state.confirmed
@@ -73,6 +72,7 @@ impl Checksums {
         let mut upkeep = self.lock_upkeep()?;
         upkeep.rounds += 1;
         let pending_max = self.directory.limits().pending_sums;
+        let left_bytes = room::left_bytes(&*self.directory);
         let mut state = self.state.lock();
         if upkeep.rounds.is_multiple_of(REGION_ROUNDS) {
             state.regions[1] = std::mem::take(&mut state.regions[0]);
@@ -83,6 +83,9 @@ impl Checksums {
             } else {
                 1
             };
+        let kept = left_bytes.map_or(kept, |it| {
+            kept.min(in_memory(it / ROOM_SHARE / SUMMARY_BYTES))
+        });
         let must_merge = state.sums.pending.len() > kept;
         // The log gets a generation before any page does, so that none is ever used twice.
         state.generation += u32::from(must_merge);
@@ -93,8 +96,12 @@ impl Checksums {
             self.sweep(&mut upkeep, kept).inspect_err(|_| {
                 let mut state = self.state.lock();
                 if state.sums.pending.len() > 2 * pending_max {
-                    tracing::warn!("the checksums cannot be stored, and will be computed anew");
-                    state.change(SumsChange::Unproven(self.all_blocks()));
+                    tracing::warn!("new checksums cannot be stored, and will be computed anew");
+                    let blocks = state.sums.pending.range(self.all_blocks()).map(|it| it.0);
+                    let pages = blocks.map(|it| blocks_of(pages_of(BlockRange::single(it))));
+                    for run in BlockSet::from_iter(pages).iter() {
+                        state.change(SumsChange::Unproven(run));
+                    }
                     state.sums.pending = Default::default();
                 }
             })?;
@@ -144,7 +151,7 @@ impl Checksums {
     }
 
     /// Like [`Checksums::lock_upkeep`], but a sweep gives way.
-    fn interrupt_upkeep(&self) -> io::Result<MutexGuard<'_, Progress>> {
+    pub(super) fn interrupt_upkeep(&self) -> io::Result<MutexGuard<'_, Progress>> {
         self.upkeep.urgent_waiters.fetch_add(1, Ordering::Relaxed);
         let upkeep = self.lock_upkeep();
         self.upkeep.urgent_waiters.fetch_sub(1, Ordering::Relaxed);
@@ -153,11 +160,11 @@ impl Checksums {
 
     /// Makes the list of damaged blocks durable. The caller holds no range.
     pub(super) fn settle_damage(&self) -> io::Result<()> {
-        self.settle_if(|state| state.damaged != state.confirmed || !state.confirming.is_empty())
+        self.settle_if(State::has_unsettled_damage)
     }
 
     /// Syncs the image, logs the changes that this has made durable, and closes their blocks.
-    fn settle(&self, is_forced: bool) -> io::Result<()> {
+    pub(super) fn settle(&self, is_forced: bool) -> io::Result<()> {
         self.settle_alone(&self.settling.lock(), is_forced)
     }
 
@@ -180,15 +187,18 @@ impl Checksums {
         let mut state = self.state.lock();
         let was_open = state.close_idle_blocks();
         let is_current =
-            was_open.is_none() && state.unlogged.is_empty() && state.damaged == state.confirmed;
+            was_open.is_none() && state.unlogged.is_empty() && !state.has_unsettled_damage();
         let Listings { stored, next } = state.listings;
         if is_current && stored == next && has_log && !is_forced {
             return Ok(());
         }
+        state
+            .damaged
+            .join_runs(self.directory.limits().damaged_blocks);
+        state.has_written_damage = false;
         let (changes, damaged) = (state.take_unlogged(), state.damaged.clone());
         let is_outdated = state.has_outdated_list
-            || (state.confirmed.iter().chain(&state.confirming))
-                .any(|(block, damage)| damaged.get(block) != Some(damage));
+            || !(damaged.upholds(&state.confirmed) && damaged.upholds(&state.confirming));
         state.has_outdated_list = is_outdated;
         let has_new_list = is_outdated || damaged != state.confirmed;
         state.confirming.extend(&damaged);
@@ -201,10 +211,7 @@ impl Checksums {
         }
         // After an error from here on, the changes are not needed again, because the log is replaced.
         let mut log = self.log.lock();
-        let settlement = Settlement {
-            damaged: damaged.clone(),
-            ..self.settlement(&self.state.lock())
-        };
+        let settlement = self.settlement(&self.state.lock()).with(&damaged);
         let entries = entries_of(changes).chain([SumsEntry::Settled(settlement)]);
         // A crash between the two leaves the earlier listing, which covers more.
         let listed = (next != stored).then_some(SumsEntry::Listed(next));
@@ -217,16 +224,16 @@ impl Checksums {
         let mut state = self.state.lock();
         state.written.end_settling();
         state.has_outdated_list = false;
-        let is_new = |block: &u64| !state.confirmed.contains_key(block);
+        let is_new = |block: &u64| !state.confirmed.contains(*block);
         let found = BlockSet::from_iter(
-            damaged
+            (damaged.listed)
                 .keys()
                 .copied()
                 .filter(is_new)
                 .map(BlockRange::single),
         );
         state.confirmed = damaged;
-        state.confirming.clear();
+        state.confirming = Default::default();
         drop(state);
         for run in found.iter() {
             let (offset, blocks) = (run.start * BLOCK_BYTES, run.len());
@@ -240,16 +247,21 @@ impl Checksums {
             table_salt: self.table_salt,
             generation: state.generation,
             open: runs_of(&state.open),
-            damaged: state.confirmed.clone(),
+            ..Settlement::default()
         }
+        .with(&state.confirmed)
     }
 
     /// Writes a new log, if that is due. The caller holds `upkeep`, and has settled since it took that. So any
     /// checksum in memory that is not true of the durable image belongs to an open block.
-    fn compact(&self) -> io::Result<()> {
+    pub(super) fn compact(&self) -> io::Result<()> {
+        let slack_bytes = self.directory.limits().log_slack_bytes;
+        let left_bytes = room::left_bytes(&*self.directory);
+        let slack_bytes = left_bytes.map_or(slack_bytes, |it| slack_bytes.min(it / ROOM_SHARE));
         let _settling = self.settling.lock();
         let mut log = self.log.lock();
-        if !log.wants_summary(self.directory.limits().log_slack_bytes) {
+        // A twin must not take the last room.
+        if !log.wants_summary(slack_bytes, left_bytes.is_none()) {
             return Ok(());
         }
         // A settling that has failed since then has closed blocks that are not durable.
@@ -257,13 +269,13 @@ impl Checksums {
         self.shut_out_older_versions()?;
         let state = self.state.lock();
         let generations = state.sums.generations.clone();
-        let bytes_max = 16 * (generations.len() + state.sums.pending.len()) as u64;
+        let bytes_max = SUMMARY_BYTES * (generations.len() + state.sums.pending.len()) as u64;
         let unproven = runs_of(&state.sums.unproven)
             .into_iter()
             .map(SumsChange::Unproven);
         let (settlement, listing) = (self.settlement(&state), state.listings.stored);
         drop(state);
-        expect_room(&*self.directory, bytes_max)?;
+        room::expect(&*self.directory, bytes_max)?;
         let mut from = 0;
         let pending = std::iter::from_fn(|| {
             let change;
@@ -285,7 +297,11 @@ impl Checksums {
     }
 
     /// Merges pending checksums into the table until only `kept` are left. It writes no page twice.
-    fn sweep(&self, upkeep: &mut MutexGuard<'_, Progress>, kept: usize) -> io::Result<()> {
+    pub(super) fn sweep(
+        &self,
+        upkeep: &mut MutexGuard<'_, Progress>,
+        kept: usize,
+    ) -> io::Result<()> {
         let (start, round) = (upkeep.merged_to, upkeep.rounds);
         for mut rest in [start..u64::MAX, 0..start] {
             loop {
@@ -324,13 +340,14 @@ impl Checksums {
             let state = self.state.lock();
             Vec::from_iter(pages.clone().map(|page| state.sums.generation(page)))
         };
+        let (directory, bytes) = (&*self.directory, (pages.end - first) * BLOCK_BYTES);
         if generations().contains(&0) {
-            expect_room(&*self.directory, (pages.end - first) * BLOCK_BYTES)?;
+            room::expect(directory, bytes)?;
         }
         let table = match self.table.get() {
             Some(table) => table,
             None => {
-                let table = self.directory.create(Path::new(TABLE_FILE))?;
+                let table = room::spend(directory, 0, || directory.create(Path::new(TABLE_FILE)))?;
                 self.directory.sync()?;
                 self.table.get_or_init(|| table)
             }
@@ -338,7 +355,7 @@ impl Checksums {
         let range = self.ranges.enqueue(blocks.numbers(), Access::Read);
         block_on(range.granted());
         let mut generations = generations();
-        let mut sums = block_on(table::read(
+        let (mut sums, _) = block_on(table::read(
             Some(table),
             self.table_salt,
             first,
@@ -348,12 +365,10 @@ impl Checksums {
         state.sums.overlay(blocks, &mut sums);
         generations.fill(state.generation);
         drop(state);
-        block_on(Arc::clone(table).submit(table::write(
-            self.table_salt,
-            first,
-            generations[0],
-            &sums,
-        )))?;
+        let write = || table::write(self.table_salt, first, generations[0], &sums);
+        room::spend(directory, bytes, || {
+            block_on(Arc::clone(table).submit(write()))
+        })?;
         let mut state = self.state.lock();
         state.sums.pending.remove(blocks);
         state.change(SumsChange::Merged { first, generations });
@@ -424,7 +439,7 @@ impl Checksums {
     }
 
     /// Judges `blocks`, whose range is held, and returns the checksums that they should have.
-    fn examine(&self, blocks: BlockRange) -> io::Result<Vec<u32>> {
+    pub(super) fn examine(&self, blocks: BlockRange) -> io::Result<Vec<u32>> {
         let (found, right) = match block_on(self.read_with_sums(blocks)) {
             Ok((_, found, right)) => (found, right),
             Err(error) if is_media_error(&error) => {
@@ -433,137 +448,19 @@ impl Checksums {
                     read_each_block(&self.file, &mut data, blocks.start * BLOCK_BYTES)?;
                 let (mut found, mut right) =
                     (sums_of([&data[..]]), block_on(self.look_up(blocks))?);
-                for (block, (found, right)) in
-                    blocks.numbers().zip(found.iter_mut().zip(&mut right))
-                {
-                    if unreadable.contains(&block) {
-                        // A block that cannot be read shows nothing, so what is known of it stays.
-                        let is_damaged = self.state.lock().damaged.contains_key(&block);
-                        *found = *right ^ u32::from(is_damaged);
-                    } else if *right == table::UNKNOWN {
-                        *right = *found;
-                    }
+                let state = self.state.lock();
+                // A block that cannot be read shows nothing, so what is known of it stays.
+                for block in unreadable {
+                    let at = in_memory(block - blocks.start);
+                    found[at] = right[at] ^ u32::from(state.damaged.contains(block));
                 }
+                state.adopt(blocks, &found, &mut right);
                 (found, right)
             }
             Err(error) => return Err(error),
         };
         self.judge(blocks, &found, &right);
         Ok(right)
-    }
-
-    /// Ends the damage of a partly overwritten `block` by making it `data`, and returns whether it has. That takes
-    /// agreement in the overwritten sectors, or in all unless this `may_replace` the others.
-    ///
-    /// No checksum is known for such a block. So `data` must be from a copy that has checked it, that has every write
-    /// from before the damage was found, and that has none which this image has yet to get.
-    pub fn accept_current(&self, block: u64, data: &[u8], may_replace: bool) -> io::Result<bool> {
-        let _upkeep = self.interrupt_upkeep()?;
-        let blocks = BlockRange::single(block);
-        let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
-        let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
-        block_on(range.granted());
-        let damage = self.state.lock().damaged.get(&block).copied();
-        let Some(damage) = damage.filter(|it| it.overwritten != 0) else {
-            return Ok(false);
-        };
-        let read = || block_on(Arc::clone(&self.file).submit(Operation::Read(bytes.clone())));
-        let present = read()?;
-        if present[..] != *data {
-            let is_lost = self.image()?.lost_in(bytes.start, data).next().is_some();
-            let fits = data.len() == present.len() && !damage.would_undo_write(data, &present);
-            if !may_replace || !fits || is_lost {
-                return Ok(false);
-            }
-            let write = Operation::write(bytes.start, Bytes::copy_from_slice(data));
-            block_on(Arc::clone(&self.file).submit(write))?;
-            // The drive has been wrong here before.
-            if read()?[..] != *data {
-                return Ok(false);
-            }
-        }
-        let (mut state, sums) = (self.state.lock(), sums_of([data]));
-        state.change(SumsChange::Written { first: block, sums });
-        state.damaged.remove(&block);
-        drop((state, range));
-        self.settle_damage().map(|()| true)
-    }
-
-    /// Whether `block` is damaged, and some of its sectors have been written since. This never waits for I/O.
-    pub fn is_partly_overwritten(&self, block: u64) -> bool {
-        (self.state.lock().damaged.get(&block)).is_some_and(|damage| damage.overwritten != 0)
-    }
-
-    /// Lays the overwritten sectors of a damaged `block` over `data`, which is from a copy that may lack those writes.
-    /// If that copy has the block as it was before its damage, [`Checksums::repair`] takes the result.
-    pub fn add_overwritten(&self, block: u64, data: &mut [u8]) -> io::Result<()> {
-        let blocks = BlockRange::single(block);
-        let range = self.ranges.enqueue(blocks.numbers(), Access::Read);
-        block_on(range.granted());
-        let damage = self.state.lock().damaged.get(&block).copied();
-        let Some(damage) = damage.filter(|it| it.overwritten != 0) else {
-            return Ok(());
-        };
-        let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
-        let present = block_on(Arc::clone(&self.file).submit(Operation::Read(bytes)))?;
-        let proof = sum_of_sectors(data, u8::MAX) ^ sum_of_sectors(&present, damage.overwritten);
-        damage.copy_overwritten(&present, data);
-        if data.len() == present.len()
-            && block_on(self.proof_of(block))? == Some(proof)
-            && let Some(damage) = self.state.lock().damaged.get_mut(&block)
-        {
-            damage.right = sum_of_sectors(data, u8::MAX);
-        }
-        Ok(())
-    }
-
-    /// Puts `data` in the place of a damaged `block`, if it is what the block should hold. Returns whether it was.
-    ///
-    /// The data may come from any copy at any time, because the checksum decides. The disk's contents do not
-    /// change, so no log, replica or frozen view needs to hear of this. A crash leaves the block listed as damaged.
-    pub fn repair(&self, block: u64, data: Bytes) -> io::Result<bool> {
-        Ok(self.repair_all(vec![(block, data)])? == [block])
-    }
-
-    /// Like [`Checksums::repair`] for each of `blocks`, which share one set of syncs. Returns those that were repaired.
-    pub fn repair_all(&self, blocks: Vec<(u64, Bytes)>) -> io::Result<Vec<u64>> {
-        let _upkeep = self.interrupt_upkeep()?;
-        let (mut repaired, mut has_written) = (Vec::new(), false);
-        let result = blocks.into_iter().try_for_each(|(block, data)| {
-            let outcome = self.write_repair(block, data)?;
-            has_written |= outcome.is_some();
-            repaired.extend((outcome == Some(true)).then_some(block));
-            Ok(())
-        });
-        let settled = if has_written {
-            self.settle_damage()
-        } else {
-            Ok(())
-        };
-        result.and(settled).map(|()| repaired)
-    }
-
-    /// Writes `data` if it repairs `block`, and then returns whether the drive has kept it.
-    fn write_repair(&self, block: u64, data: Bytes) -> io::Result<Option<bool>> {
-        let blocks = BlockRange::single(block);
-        let bytes = blocks.to_bytes(self.length.load(Ordering::Acquire));
-        let range = self.ranges.enqueue(blocks.numbers(), Access::Write);
-        block_on(range.granted());
-        let damage = self.state.lock().damaged.get(&block).copied();
-        let Some(damage) = damage.filter(|_| data.len() as u64 == bytes.end - bytes.start) else {
-            return Ok(None);
-        };
-        let present = match damage.overwritten {
-            0 => Buffer::new(0),
-            _ => block_on(Arc::clone(&self.file).submit(Operation::Read(bytes.clone())))?,
-        };
-        if !damage.is_repaired_by(&data, &present) {
-            return Ok(None);
-        }
-        block_on(Arc::clone(&self.file).submit(Operation::write(bytes.start, data)))?;
-        // The drive has been wrong here before.
-        self.examine(blocks)?;
-        Ok(Some(!self.state.lock().damaged.contains_key(&block)))
     }
 }
 

@@ -80,6 +80,20 @@ pub(crate) fn store(
     Slot::create(directory, Path::new(CLOSED_FILE), &closed).map(drop)
 }
 
+/// Makes the description that has been copied to `directory` fit the new image there, which is as the close left the old one.
+pub(crate) fn carry_over(directory: &dyn Directory, identity: &Identity) -> io::Result<()> {
+    let Some((closed, image)) = load(directory)?.zip(directory.metadata(&identity.image)) else {
+        return Ok(());
+    };
+    let modified = image.modified;
+    Slot::create(
+        directory,
+        Path::new(CLOSED_FILE),
+        &ClosedImage { modified, ..closed },
+    )
+    .map(drop)
+}
+
 fn load(directory: &dyn Directory) -> io::Result<Option<ClosedImage>> {
     match Slot::open(directory, Path::new(CLOSED_FILE)) {
         Err(error) if is_corrupt(&error) => Ok(None),

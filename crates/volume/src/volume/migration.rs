@@ -17,6 +17,7 @@ use crate::drive_queue::DriveQueue;
 use crate::error::VolumeError;
 use crate::history::LayerCopier;
 use crate::new_image::NewImage;
+use crate::provenance::closed;
 use crate::state::{Identity, StateFile};
 use crate::storage::{Directory, block_on};
 use crate::units::{BlockBitmap, BlockRange, ByteRange, block_count};
@@ -129,17 +130,18 @@ impl Migration {
         while self.copy_some()? {}
         volume.image.check_readable()?;
         volume.image.check_length()?;
-        self.draft.sync()?;
+        self.draft.finish()?;
         (self.layers.iter_mut()).try_for_each(|it| it.finish(volume.image.history()))?;
 
         crash::point("migration-before-rename");
         self.directory.rename(Path::new(DRAFT_FILE), name)
     }
 
-    /// Makes the state file that has been copied to the draft's directory fit the new image. Call this before that
-    /// directory gets its identity, or after a crash the image would be taken for one from a backup.
+    /// Makes the files that have been copied to the draft's directory fit the new image. Call this before that directory
+    /// gets its identity, or after a crash the image would be taken for one from a backup, and lose its checksums and snapshots.
     pub fn adopt_state(&self) -> io::Result<()> {
-        StateFile::forget_image(&*self.directory)
+        StateFile::forget_image(&*self.directory)?;
+        closed::carry_over(&*self.directory, &self.volume.identity)
     }
 
     /// Stores that the draft's directory, which has been given all of the copy's files, is as current as the copy

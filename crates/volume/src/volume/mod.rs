@@ -161,11 +161,20 @@ impl Volume {
         identity: &Identity,
         size_bytes: u64,
     ) -> io::Result<Self> {
+        Self::disown_image(&*directory)?;
+        Self::create_filled(directory, identity, size_bytes)
+    }
+
+    /// Like [`Volume::create`], for a [`crate::NewImage`] that has been finished, and that keeps its checksums.
+    pub fn create_filled(
+        directory: Arc<dyn Directory>,
+        identity: &Identity,
+        size_bytes: u64,
+    ) -> io::Result<Self> {
         let state = State {
             size_bytes,
             ..State::default()
         };
-        Self::disown_image(&*directory)?;
         Self::create_with(directory, identity, state)
     }
 

@@ -17,6 +17,8 @@ pub(super) type Pages = Arc<Mutex<BTreeMap<u64, Vec<u8>>>>;
 struct Handle {
     disk: Disk,
     pages: Pages,
+    /// The first pages, while the memory is blank because there has been no room for them.
+    head: Mutex<Option<BTreeMap<u64, Vec<u8>>>>,
 }
 
 impl Disk {
@@ -71,9 +73,9 @@ impl Disk {
         state.crash.is_none()
     }
 
-    fn map(&self, pages: Pages) -> Box<dyn Mapping> {
-        let disk = self.clone();
-        Box::new(Handle { disk, pages })
+    fn map(&self, pages: Pages, head: Option<BTreeMap<u64, Vec<u8>>>) -> Box<dyn Mapping> {
+        let (disk, head) = (self.clone(), head.into());
+        Box::new(Handle { disk, pages, head })
     }
 }
 
@@ -82,16 +84,18 @@ impl Memory for Disk {
         let mut start = start.to_vec();
         start.resize(start.len().max(1).next_multiple_of(index(BLOCK_BYTES)), 0);
         let pages = start.chunks(index(BLOCK_BYTES)).map(<[u8]>::to_vec);
-        let pages = Pages::new(BTreeMap::from_iter((0..).zip(pages)).into());
+        let mut head = Some(BTreeMap::from_iter((0..).zip(pages)));
+        let has_room = !self.0.lock().is_memory_full;
+        let pages = Pages::new(head.take_if(|_| has_room).unwrap_or_default().into());
         if self.survives_access() {
             self.0.lock().memory.insert(piece, Arc::clone(&pages));
         }
-        Ok(self.map(pages))
+        Ok(self.map(pages, head))
     }
 
     fn open(&self, piece: Piece) -> io::Result<Option<Box<dyn Mapping>>> {
         let pages = self.0.lock().memory.get(&piece).cloned();
-        Ok(pages.map(|pages| self.map(pages)))
+        Ok(pages.map(|pages| self.map(pages, None)))
     }
 
     fn remove(&self, piece: Piece) -> io::Result<()> {
@@ -126,7 +130,8 @@ fn pages_of(
 
 impl Handle {
     fn copy(&self, data: &[u8], offset: u64) {
-        let mut pages = self.pages.lock();
+        let (mut head, mut pages) = (self.head.lock(), self.pages.lock());
+        let pages = head.as_mut().unwrap_or(&mut pages);
         for (number, start, part) in pages_of(offset, data.len()) {
             let page = pages
                 .get_mut(&number)
@@ -141,6 +146,11 @@ impl Mapping for Handle {
         if self.disk.0.lock().is_memory_full {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        if self.disk.is_down() && self.head.lock().is_some() {
+            return Err(io::ErrorKind::StorageFull.into());
+        } else if let Some(head) = self.head.lock().take() {
+            *self.pages.lock() = head;
+        }
         for number in BlockRange::covering(bytes).numbers() {
             self.pages
                 .lock()
@@ -148,6 +158,10 @@ impl Mapping for Handle {
                 .or_insert_with(|| vec![0; index(BLOCK_BYTES)]);
         }
         Ok(())
+    }
+
+    fn is_blank(&self) -> io::Result<bool> {
+        Ok(self.pages.lock().is_empty())
     }
 
     fn free(&self, bytes: ByteRange) {

@@ -109,6 +109,7 @@ struct State {
     unreadable_sectors: Vec<u64>,
     /// Whether the disk is still full when its host starts again.
     stays_full: bool,
+    frees_removed_files: bool,
     hole_searches: u64,
     /// Whether queued writes stay in flight.
     holds_writes: bool,
@@ -178,6 +179,11 @@ fn relink(names: &mut BTreeMap<PathBuf, usize>, change: Relink) {
 }
 
 impl Files {
+    /// Returns the room that the file `name` takes, with its inode.
+    fn space_of(&self, name: &Path) -> u64 {
+        (self.names.get(name)).map_or(0, |it| BLOCK_BYTES + self.inodes[*it].allocated_bytes())
+    }
+
     fn change(&mut self, change: Relink) {
         relink(&mut self.names, change.clone());
         self.unsynced.push(change);
@@ -339,6 +345,11 @@ impl Disk {
     pub fn fill(&self) {
         self.0.lock().stays_full = true;
         self.0.lock().room_bytes = Some(0);
+    }
+
+    /// Gives a full disk the room of the files that are removed from now on. Otherwise another process takes that.
+    pub fn free_removed_files(&self) {
+        self.0.lock().frees_removed_files = true;
     }
 
     /// Undoes [`Disk::fill`].
@@ -542,6 +553,17 @@ impl Disk {
         })
     }
 
+    fn free_removed(&self, bytes: u64) {
+        let state = &mut *self.0.lock();
+        if let Some(room_bytes) = state
+            .room_bytes
+            .as_mut()
+            .filter(|_| state.frees_removed_files)
+        {
+            *room_bytes += bytes;
+        }
+    }
+
     fn take_room(&self, bytes: u64) -> io::Result<()> {
         let state = &mut *self.0.lock();
         if let Some(room_bytes) = &mut state.room_bytes {
@@ -628,15 +650,24 @@ impl Directory for Disk {
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.operate(|files| {
+        let freed_bytes = self.operate(|files| {
             let inode = *files.names.get(from).ok_or(io::ErrorKind::NotFound)?;
+            let freed_bytes = files.space_of(to);
             files.change(vec![(from.into(), None), (to.into(), Some(inode))]);
-            Ok(())
-        })?
+            io::Result::Ok(freed_bytes)
+        })??;
+        self.free_removed(freed_bytes);
+        Ok(())
     }
 
     fn remove(&self, name: &Path) -> io::Result<()> {
-        self.operate(|files| files.change(vec![(name.into(), None)]))
+        let freed_bytes = self.operate(|files| {
+            let freed_bytes = files.space_of(name);
+            files.change(vec![(name.into(), None)]);
+            freed_bytes
+        })?;
+        self.free_removed(freed_bytes);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

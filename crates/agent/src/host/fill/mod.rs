@@ -86,7 +86,7 @@ impl Filler {
             self.with_room(move || image.allocate()).await?;
         }
         crash::point("filled-before-sync");
-        unblock(move || image.sync()).await
+        unblock(move || image.sync().and_then(|()| image.finish())).await
     }
 
     async fn expect_allowance(&self, bytes: u64) -> io::Result<()> {

@@ -1,5 +1,8 @@
 //! The checksums of an image's blocks: no crash makes a sound block look bad, and no wrong block is served.
 
+mod combined;
+mod lasting;
+
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use tidewater_simulation::{
     explore_early_writes, explore_growth, explore_owner_rollback, explore_pipelining,
     explore_returns, new_identity, seeds, with_checksums,
 };
-use tidewater_volume::storage::{Directory, Limits};
+use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE, Reserve, WithReserve};
 use tidewater_volume::{
     BLOCK_BYTES, BlockRange, Checksums, Volume, WriteOp, block_count, block_on,
 };
@@ -22,6 +25,7 @@ const PLACES: [u64; 3] = [0, 1004, 2012];
 const PLACE_BLOCKS: u64 = 8;
 /// The disk ends inside the last block of the last stretch.
 const SIZE_BYTES: u64 = 2019 * BLOCK_BYTES + 1024;
+const RESERVE_BYTES: u64 = 8 << 20;
 
 fn any<T: Copy>(choices: &[T]) -> T {
     choices[fastrand::usize(..choices.len())]
@@ -43,10 +47,16 @@ fn noise(bytes: std::ops::Range<u64>) -> WriteOp {
 struct Host {
     disk: Disk,
     volume: Arc<Volume>,
+    reserve: Option<Arc<Reserve>>,
 }
 
 impl Host {
     fn new() -> Self {
+        Self::listing(Limits::default().damaged_blocks)
+    }
+
+    /// Returns a host that lists at most this many `damaged_blocks`.
+    fn listing(damaged_blocks: usize) -> Self {
         let disk = Disk::new(Limits {
             open_region_bytes: any(&[4 << 10, 16 << 10, 16 << 20]),
             pending_sums: any(&[0, 8, 1 << 20]),
@@ -54,12 +64,18 @@ impl Host {
             log_step_bytes: 4 << 10,
             log_bytes_min: 32 << 10,
             commit_bytes: any(&[0, 16 << 10]),
+            damaged_blocks,
             ..Limits::default()
         });
+        disk.free_removed_files();
         let create =
             || Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(1)), SIZE_BYTES);
         let volume = Arc::new(with_checksums(create).unwrap());
-        let host = Self { disk, volume };
+        let host = Self {
+            disk,
+            volume,
+            reserve: None,
+        };
         host.sums().start();
         if fastrand::u8(..4) > 0 {
             host.volume.allow_newest_format();
@@ -69,7 +85,11 @@ impl Host {
 
     /// Returns a host whose stretches are full of data, with all checksums stored. Its writes may be tracked.
     fn filled() -> Self {
-        let mut host = Self::new();
+        Self::new().fill()
+    }
+
+    fn fill(self) -> Self {
+        let mut host = self;
         host.blocks().for_each(|block| drop(host.overwrite(block)));
         host.stop_and_start();
         if fastrand::bool() {
@@ -121,12 +141,13 @@ impl Host {
     fn start(&mut self, has_faults: bool) {
         loop {
             self.disk.restart();
+            let directory = self.directory();
             let is_armed = has_faults && fastrand::u8(..3) == 0;
             if is_armed {
                 self.disk
                     .arm(any(&[Fault::PowerCut, Fault::Kill]), fastrand::u32(..120));
             }
-            let opened = with_checksums(|| Volume::open(Arc::new(self.disk.clone())));
+            let opened = with_checksums(|| Volume::open(directory));
             self.disk.heal();
             if !self.disk.is_down() {
                 self.volume = Arc::new(opened.unwrap().unwrap());
@@ -134,6 +155,29 @@ impl Host {
                 return;
             }
         }
+    }
+
+    fn directory(&mut self) -> Arc<dyn Directory> {
+        let directory = self.disk.clone();
+        let Some(reserve) = &mut self.reserve else {
+            return Arc::new(directory);
+        };
+        *reserve = Arc::new(Reserve::open(Arc::new(directory.clone())).unwrap());
+        let reserve = Arc::clone(reserve);
+        self.top_up_reserve();
+        Arc::new(WithReserve { directory, reserve })
+    }
+
+    fn add_reserve(&mut self) {
+        self.reserve = Some(Arc::default());
+        self.stop_and_start();
+    }
+
+    /// Does what an agent does every second. A file system's journal soon makes that durable.
+    fn top_up_reserve(&self) {
+        self.reserve.as_ref().unwrap().resize(RESERVE_BYTES).ok();
+        let file = self.disk.open(Path::new(RESERVE_FILE)).unwrap().unwrap();
+        file.sync().and_then(|()| self.disk.sync()).unwrap();
     }
 
     fn stop_and_start(&mut self) {
@@ -455,7 +499,9 @@ fn known_damage_outlasts_damage_to_the_checksums_log_unless_it_has_been_overwrit
         (0..3).for_each(|_| host.sums().keep_up().unwrap());
         for _ in 0..2 {
             host.volume.close().unwrap();
-            host.disk.damage(Path::new("sums.log"), 30);
+            for name in ["sums.log", "sums.twin"] {
+                host.disk.damage(Path::new(name), 30);
+            }
             host.crash();
             assert!(host.sums().unproven_bytes() > 0);
             host.prove();
@@ -560,6 +606,7 @@ fn nothing_is_stored_before_the_start_and_earlier_writes_then_get_checksums() {
         let mut host = Host {
             volume: with_checksums(create).unwrap().into(),
             disk,
+            reserve: None,
         };
         let format = |host: &Host| {
             let (state, mut format) = (host.disk.open(Path::new("state")).unwrap().unwrap(), [0]);
