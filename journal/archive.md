@@ -29,6 +29,18 @@ Conditional writes would give a lock, but not every store has them. So a run wri
 - The first test of such a sleeper still failed: the pruning had deleted its marker `begun`, so its late point looked like a damaged one. That marker now stays for a week.
 - A tester found that pruning kept only the newest point of a VM, and so deleted the last backup of a disk that had left that VM. It now keeps the newest of each disk.
 
+## What the store may get wrong
+
+Testers then found 30 defects, most of them from trusting one answer of the store, or one clock. None needed a new format.
+
+| problem | chosen | what lost, and why |
+| --- | --- | --- |
+| Another archive's objects open under the same key. | The point's backup has the archive's id in its name, which is checked. | Binding the id in the cipher would protect only new archives, and would need format 2. |
+| Two series of one disk have no common order. | A point names the newest runs of the others. | The record's revision goes back with the registry, and means nothing in another cluster. A list of eras for each disk grows with every change of series. |
+| A slow link looks silent during a write. | A window of writes, and a patience that doubles. | The library does not show a write's progress, and a client of our own would lose its settings for proxies and certificates. A deadline from a least rate would wait an hour on a dead connection. |
+| Two `init` race. | A claim, and then a listing. | A store that ignores a conditional write says nothing. |
+| A fast clock makes all points old. | The service asks the controller's clock too. | Counting from the newest point fails at the first push with that clock, and keeps a dead disk's history for ever. |
+
 ## A disk that is half restored
 
 | option | why not, or why |

@@ -1,29 +1,25 @@
 //! Sealed objects in S3 or in a directory. Every error names its object.
-//!
-//! `object_store` follows a listing's pages, and retries throttled or timed-out requests with a growing pause.
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::local::LocalFileSystem;
-use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{Error, ObjectStoreExt, PutPayload};
 use tidewater_blocking::spawn_blocking;
-use url::Url;
 
 use crate::key::Key;
+use crate::store::Store;
+use crate::store::window::Window;
 
 /// No object that this crate writes is as large. The largest is the point of a VM of many full disks of 64 TiB.
-const OBJECT_BYTES_MAX: u64 = 128 << 20;
+pub(crate) const OBJECT_BYTES_MAX: u64 = 128 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Bucket {
-    store: Box<dyn ObjectStore>,
+    store: Store,
+    window: Window,
     url: String,
     key: Arc<Key>,
 }
@@ -35,60 +31,40 @@ pub(crate) enum Damage {
     Missing(String),
     #[error("{0} has been cut or changed, or was written with another key")]
     Changed(String),
+    #[error("{0} was written to another archive")]
+    Foreign(String),
 }
 
-/// Opens `s3://BUCKET/PREFIX` or `file:///DIRECTORY`. A directory is made if it `may_be_new`.
-pub(crate) fn store_at(text: &str, may_be_new: bool) -> Result<Box<dyn ObjectStore>> {
-    let unknown = || format!("{text} is not s3://BUCKET/PREFIX or file:///DIRECTORY");
-    let url = Url::parse(text).ok().with_context(unknown)?;
-    ensure!(
-        url.query().is_none() && url.fragment().is_none(),
-        "{text} has a ? or a #. Write those as %3F and %23"
-    );
-    match url.scheme() {
-        "file" => {
-            let directory = url.to_file_path().ok().with_context(unknown)?;
-            if may_be_new {
-                std::fs::create_dir_all(&directory)
-                    .with_context(|| format!("cannot make {text}"))?;
-            }
-            let store = LocalFileSystem::new_with_prefix(directory)
-                .with_context(|| format!("cannot open {text}"))?;
-            Ok(Box::new(store.with_fsync(true)))
-        }
-        "s3" => {
-            let builder =
-                AmazonS3Builder::from_env().with_bucket_name(url.host_str().with_context(unknown)?);
-            // Without a key, the library would ask a cloud's metadata service for one.
-            ensure!(
-                builder
-                    .get_config_value(&AmazonS3ConfigKey::AccessKeyId)
-                    .is_some(),
-                "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_REGION or AWS_ENDPOINT_URL"
-            );
-            // Objects are sealed and requests are signed, so an endpoint without TLS learns no secret.
-            let store = builder.with_allow_http(true).build()?;
-            Ok(Box::new(PrefixStore::new(
-                store,
-                Path::from_url_path(url.path())?,
-            )))
-        }
-        _ => bail!(unknown()),
+pub(crate) async fn exists(store: &Store, name: &str) -> Result<bool> {
+    match store.objects.get(&name.into()).await {
+        Err(Error::NotFound { .. }) => Ok(false),
+        found => Ok(found.map(|_| true)?),
     }
 }
 
-pub(crate) async fn is_empty(store: &dyn ObjectStore) -> Result<bool> {
-    Ok(store.list(None).try_next().await?.is_none())
+/// Returns the names of a few objects. A console's folders are empty objects, and are passed over.
+pub(crate) async fn first_names(store: &Store) -> Result<Vec<String>> {
+    let found = (store.objects.list(None)).try_filter(|it| std::future::ready(it.size > 0));
+    Ok((found
+        .map_ok(|it| it.location.to_string())
+        .take(3)
+        .try_collect())
+    .await?)
 }
 
 impl Bucket {
-    pub(crate) fn new(store: Box<dyn ObjectStore>, url: &str, key: Key) -> Self {
+    pub(crate) fn new(store: Store, url: &str, key: Key) -> Self {
         let url = url.trim().trim_end_matches('/').to_owned();
         Self {
             store,
+            window: Window::default(),
             url,
             key: key.into(),
         }
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.store
     }
 
     pub(crate) fn url_of(&self, name: &str) -> String {
@@ -100,10 +76,15 @@ impl Bucket {
         let (key, sealed_as) = (Arc::clone(&self.key), name.to_owned());
         let parts = spawn_blocking(move || key.seal(&sealed_as, &contents)).await?;
         let payload = PutPayload::from_iter(parts.map(Bytes::from));
-        let bytes = payload.content_length() as u64;
-        (self.store.put(&name.into(), payload).await)
-            .with_context(|| format!("cannot write {}", self.url_of(name)))?;
-        Ok(bytes)
+        let (bytes, path) = (payload.content_length(), name.into());
+        let cannot = || format!("cannot write {}", self.url_of(name));
+        let write = self.store.objects.put(&path, payload);
+        self.window.pass(bytes, write).await.with_context(cannot)?;
+        if let Some(owner) = self.store.owner.clone() {
+            let given = spawn_blocking(move || owner.give(path.as_ref()));
+            given.await?.with_context(cannot)?;
+        }
+        Ok(bytes as u64)
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Bytes> {
@@ -112,7 +93,7 @@ impl Bucket {
 
     pub(crate) async fn get_if_any(&self, name: &str) -> Result<Option<Bytes>> {
         let cannot = || format!("cannot read {}", self.url_of(name));
-        let found = match self.store.get(&name.into()).await {
+        let found = match self.store.objects.get(&name.into()).await {
             Err(Error::NotFound { .. }) => return Ok(None),
             found => found.with_context(cannot)?,
         };
@@ -127,12 +108,16 @@ impl Bucket {
     /// Yields what follows `folder/` in the name of each object under it, in any order.
     pub(crate) fn list(&self, folder: &str) -> BoxStream<'static, Result<String>> {
         let (prefix, url) = (format!("{folder}/"), self.url_of(folder));
-        let names = self.store.list(Some(&folder.into())).map(move |found| {
-            let name = found
-                .with_context(|| format!("cannot list {url}"))?
-                .location;
-            Ok(name.as_ref().strip_prefix(&prefix).map(str::to_owned))
-        });
+        let names = self
+            .store
+            .objects
+            .list(Some(&folder.into()))
+            .map(move |found| {
+                let name = found
+                    .with_context(|| format!("cannot list {url}"))?
+                    .location;
+                Ok(name.as_ref().strip_prefix(&prefix).map(str::to_owned))
+            });
         names
             .try_filter_map(|name| std::future::ready(Ok(name)))
             .boxed()
@@ -140,7 +125,7 @@ impl Bucket {
 
     /// Deletes `name`, unless it is gone already.
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {
-        match self.store.delete(&name.into()).await {
+        match self.store.objects.delete(&name.into()).await {
             Err(Error::NotFound { .. }) => Ok(()),
             deleted => deleted.with_context(|| format!("cannot delete {}", self.url_of(name))),
         }

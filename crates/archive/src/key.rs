@@ -25,6 +25,11 @@ impl fmt::Debug for Key {
 }
 
 impl Key {
+    #[cfg(test)]
+    pub(crate) fn for_tests() -> Self {
+        Self([1; 32])
+    }
+
     /// Reads 64 hexadecimal digits, which an editor may have wrapped in a byte order mark and white space.
     pub(crate) fn read(path: &Path) -> Result<Self> {
         let mut bytes = Vec::new();

@@ -56,9 +56,13 @@ impl Map {
         self.chunks.iter().map(Chunk::used_bytes).sum()
     }
 
-    /// Takes out the `changed` spans, which are in order, and every chunk of which too little is then in use. Returns all
-    /// that must be stored again, in order.
-    pub(crate) fn forget(&mut self, mut changed: Vec<Span>) -> Vec<Span> {
+    /// Takes out the `changed` spans, which are in order, and every chunk that `is_lost` or of which too little is then in
+    /// use. Returns all that must be stored again, in order.
+    pub(crate) fn forget(
+        &mut self,
+        mut changed: Vec<Span>,
+        is_lost: impl Fn(&Chunk) -> bool,
+    ) -> Vec<Span> {
         for chunk in &mut self.chunks {
             chunk.pieces = chunk
                 .pieces
@@ -66,9 +70,9 @@ impl Map {
                 .flat_map(|piece| piece.without(&changed))
                 .collect();
         }
-        let wasteful = self
-            .chunks
-            .extract_if(.., |it| 4 * it.used_bytes() < it.bytes.into());
+        let wasteful = self.chunks.extract_if(.., |it| {
+            is_lost(it) || 4 * it.used_bytes() < it.bytes.into()
+        });
         changed.extend(wasteful.flat_map(|it| it.pieces).map(|it| it.span));
         changed.sort_by_key(|it| it.start);
         changed.dedup_by(|next, joined| {
@@ -124,7 +128,7 @@ mod tests {
                 let changed = Vec::from_iter((0..SIZE).filter(|at| (some & others) >> at & 1 == 1).map(|at| at..at + 1));
                 changed.iter().for_each(|it| disk[it.start as usize] = (round + 1) * 100 + it.start as usize);
                 let (mut contents, mut pieces) = (Vec::new(), Vec::new());
-                for span in map.forget(changed) {
+                for span in map.forget(changed, |it| it.name.ends_with("13")) {
                     pieces.push(Piece { span: span.clone(), offset: contents.len().try_into().unwrap() });
                     contents.extend(span.map(|at| disk[at as usize]));
                 }

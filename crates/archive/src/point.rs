@@ -2,20 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use tidewater_api::ArchivedBackup;
 use tidewater_ownership::{BackupName, DiskId, DiskName, IoLimits, Provisioning};
 
-use crate::bucket::Bucket;
+use crate::Archive;
+use crate::bucket::Damage;
 use crate::runs::{Marker, Run, Series};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Point {
     /// The instant is no later than this.
     pub(crate) at: Timestamp,
-    /// The cluster's name for the backup. No other has had it, so changes since that one are changes since this point.
+    /// The cluster's name for the backup, which has the archive's id.
     pub(crate) backup: BackupName,
+    /// Tells that backup from any other that takes its name. Earlier releases have stored neither this nor the next.
+    #[serde(default)]
+    pub(crate) backup_id: Option<String>,
+    /// The newest point of each other series of these disks, just before this one's instant. It orders them without a clock.
+    #[serde(default)]
+    pub(crate) follows: Option<BTreeMap<String, String>>,
     pub(crate) disks: Vec<StoredDisk>,
 }
 
@@ -40,10 +48,20 @@ pub(crate) struct Region {
 }
 
 impl Point {
-    pub(crate) async fn read(bucket: &Bucket, series: &Series, run: &Run) -> Result<Self> {
-        Ok(serde_json::from_slice(
-            &bucket.get(&series.marker(run, Marker::Point)).await?,
-        )?)
+    pub(crate) async fn read(archive: &Archive, series: &Series, run: &Run) -> Result<Self> {
+        let name = series.marker(run, Marker::Point);
+        let point: Self = serde_json::from_slice(&archive.bucket.get(&name).await?)?;
+        // Two archives may have one key, so the seal does not say whose an object is.
+        let is_own =
+            ArchivedBackup::named(&point.backup).is_some_and(|it| it.archive == archive.id);
+        ensure!(is_own, Damage::Foreign(archive.bucket.url_of(&name)));
+        Ok(point)
+    }
+
+    /// Whether this point is known to be later than that of `run`.
+    pub(crate) fn follows(&self, series: &Series, run: &Run) -> bool {
+        let last = (self.follows.as_ref()).and_then(|it| Run::of(it.get(&series.0)?));
+        last.is_some_and(|last| run.is_no_later_than(&last))
     }
 
     pub(crate) fn maps(&self) -> impl Iterator<Item = &String> {

@@ -9,16 +9,17 @@
 //! | `point` and `done` | has made a point |
 //! | only one of those two | has made a point, and the other object is missing |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
+use futures_util::stream::select;
 use jiff::Timestamp;
 use tidewater_api::BackupSubject;
 use tidewater_ownership::DiskName;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, Damage};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Series(pub(crate) String);
@@ -44,14 +45,28 @@ impl Series {
         format!("{}/{name}", self.data_folder())
     }
 
-    /// The empty object by which a restore of `disk` finds this series.
-    pub(crate) fn mention(&self, disk: &DiskName) -> String {
-        format!("{}/{}", mentions_of(disk), self.0)
+    /// The two empty objects by which a restore of `disk` finds this series. Either is enough, so that no single lost object can
+    /// hide its points. Earlier releases have stored only the first.
+    pub(crate) fn mentions(&self, disk: &DiskName) -> [String; 2] {
+        [
+            format!("disks/{disk}/{}", self.0),
+            format!("series/{disk}/{}/seen", self.0),
+        ]
     }
-}
 
-pub(crate) fn mentions_of(disk: &DiskName) -> String {
-    format!("disks/{disk}")
+    /// Returns the series that have had `disk`: its own, and those of the VMs that it has belonged to.
+    pub(crate) async fn all_with(bucket: &Bucket, disk: &DiskName) -> Result<BTreeSet<Self>> {
+        let [first, second] = ["disks", "series"].map(|it| bucket.list(&format!("{it}/{disk}")));
+        let named =
+            select(first, second).map_ok(|name| Self(name.trim_end_matches("/seen").to_owned()));
+        let mut all: BTreeSet<_> = named.try_collect().await?;
+        all.retain(|it| {
+            it.0.strip_prefix("vm-")
+                .is_some_and(|vm| vm.parse::<DiskName>().is_ok())
+        });
+        all.insert(Self::of(&BackupSubject::Disk(disk.clone()))?);
+        Ok(all)
+    }
 }
 
 /// Runs are ordered by their numbers, so no clock decides which is the newest.
@@ -71,6 +86,11 @@ impl Run {
                 .expect("it is a time"),
             random: fastrand::u32(..),
         }
+    }
+
+    /// Whether this is `other`, or came before it. Numbers alone cannot say, since they begin anew if a series is deleted by hand.
+    pub(crate) fn is_no_later_than(&self, other: &Self) -> bool {
+        self.number <= other.number && self.began_at <= other.began_at
     }
 
     /// Reads the run with which `name` begins.
@@ -129,6 +149,39 @@ impl Runs {
             }
         }
         Ok(all)
+    }
+
+    /// Returns what `read` makes of these runs. A pruning may take objects away meanwhile, which is no damage. So after any damage
+    /// the series is listed again, and `read` starts over if a point has gone.
+    pub(crate) async fn read_steadily<T>(
+        mut self,
+        bucket: &Bucket,
+        series: &Series,
+        mut read: impl AsyncFnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            let damage = match read(&self).await {
+                Err(error) if error.is::<Damage>() => error,
+                result => return result,
+            };
+            if !self.has_lost_a_point(bucket, series).await? {
+                return Err(damage);
+            }
+        }
+    }
+
+    /// Lists the series again, and returns whether any of these points has been pruned.
+    pub(crate) async fn has_lost_a_point(
+        &mut self,
+        bucket: &Bucket,
+        series: &Series,
+    ) -> Result<bool> {
+        let now = Self::list(bucket, series).await?;
+        let has_lost = self.points().any(|it| !now.has_made_point(it));
+        if has_lost {
+            *self = now;
+        }
+        Ok(has_lost)
     }
 
     /// Notes a marker. Any other name, such as that of a file which is half written, is passed over.

@@ -84,8 +84,14 @@ impl<'a> Turn<'a> {
         let runs = Runs::list(self.bucket, self.series).await?;
         let has_base = self.base.as_ref().is_none_or(|it| runs.has_made_point(it));
         if !has_base || runs.last() != Some(&self.run) {
-            self.bucket.delete(&self.marker(Marker::Point)).await?;
-            self.give_up().await;
+            if self
+                .bucket
+                .delete(&self.marker(Marker::Point))
+                .await
+                .is_ok()
+            {
+                self.give_up().await;
+            }
             return Err(Busy.into());
         }
         let bytes = bytes
@@ -101,7 +107,8 @@ impl<'a> Turn<'a> {
             self.bucket.delete(&self.marker(Marker::Done)).await?;
             return Err(Busy.into());
         }
-        self.bucket.delete(&self.marker(Marker::Begun)).await?;
+        // This only tidies up, and a key that may not delete leaves it to a pruning.
+        _ = self.bucket.delete(&self.marker(Marker::Begun)).await;
         Ok(bytes)
     }
 

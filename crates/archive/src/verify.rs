@@ -29,14 +29,9 @@ impl Archive {
             // A pruning may take objects away meanwhile, which then were no longer needed.
             let problems = loop {
                 let problems = self.problems_of(&series, &runs, progress).await?;
-                if problems.is_empty() {
+                if problems.is_empty() || !runs.has_lost_a_point(&self.bucket, &series).await? {
                     break problems;
                 }
-                let now = Runs::list(&self.bucket, &series).await?;
-                if runs.points().all(|it| now.has_made_point(it)) {
-                    break problems;
-                }
-                runs = now;
             };
             verified.points += runs.points().count() as u64;
             verified.problems.extend(problems);
@@ -55,10 +50,16 @@ impl Archive {
         for run in runs.points() {
             others.insert(series.marker(run, Marker::Done));
             if let Some(point) =
-                unless_damaged(Point::read(&self.bucket, series, run).await, &mut problems)?
+                unless_damaged(Point::read(self, series, run).await, &mut problems)?
             {
                 maps.extend(point.maps().cloned());
-                others.extend(point.disks.iter().map(|it| series.mention(&it.name)));
+                let count = if point.follows.is_some() { 2 } else { 1 };
+                others.extend(
+                    point
+                        .disks
+                        .iter()
+                        .flat_map(|it| series.mentions(&it.name).into_iter().take(count)),
+                );
             }
         }
         let mut maps = stream::iter(&maps)

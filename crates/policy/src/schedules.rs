@@ -74,10 +74,13 @@ pub fn set(
 
 /// The schedules of `archive`, and the disks and VMs that are due for a backup to it.
 pub fn due(cluster: &Cluster, archive: ArchiveId) -> DueBackups {
-    let Some(entry) = cluster.catalog.schedules.get(&archive) else {
-        return DueBackups::default();
-    };
     let now = Timestamp::now();
+    let Some(entry) = cluster.catalog.schedules.get(&archive) else {
+        return DueBackups {
+            now: Some(now),
+            ..DueBackups::default()
+        };
+    };
     let due = scheduled(cluster, archive).filter(|(record, period)| {
         last_backup(record, archive, *period, now)
             .is_none_or(|at| now.duration_since(at) >= every(*period))
@@ -96,13 +99,28 @@ pub fn due(cluster: &Cluster, archive: ArchiveId) -> DueBackups {
             .map(|(vm, it)| (vm.clone(), it.every_seconds)))
         .collect(),
         due: Vec::from_iter(BTreeSet::from_iter(subjects)),
+        now: Some(now),
     }
 }
 
-/// Alerts on the disks that have missed a whole period.
+/// Alerts on the disks that have missed a whole period, and on the VMs that a schedule names and that have no disk.
 pub(crate) fn check(cluster: &Cluster, firing: &mut Firing) {
     let (now, mut shared) = (Timestamp::now(), Vec::new());
-    for &archive in cluster.catalog.schedules.keys() {
+    for (&archive, entry) in cluster.catalog.schedules.iter() {
+        let mut empty = entry.vms.iter().filter(|(vm, period)| {
+            now.duration_since(period.since) > every(**period)
+                && cluster.catalog.of_vm(vm).next().is_none()
+        });
+        if let Some((vm, _)) = empty.next() {
+            let others = match empty.count() {
+                0 => String::new(),
+                count => format!(", or those of {count} more VMs"),
+            };
+            shared.push(format!(
+                "no disk has the label {vm}{others}, so the schedule of the archive {archive} backs nothing of it up. \
+                 Run `tidewater disk set DISK --vm {vm}`, or `tidewater archive unschedule {archive} --vm {vm}`"
+            ));
+        }
         let is_overdue = |(record, period): &(&DiskRecord, Period)| {
             let created_at = clock::from_unix_millis((record.id.as_u128() >> 80) as u64);
             let since =

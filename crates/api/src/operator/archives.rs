@@ -98,6 +98,10 @@ pub struct DueBackups {
     pub vms: std::collections::BTreeMap<String, u64>,
     /// The VMs, and the disks of no VM, that are due.
     pub due: Vec<BackupSubject>,
+    /// The time by the controller's clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub now: Option<Timestamp>,
 }
 
 /// A request to make a disk whose first contents the caller then writes to an NBD export.

@@ -86,6 +86,12 @@ pub struct BackupDisk {
     /// The size of the blocks that have been written since the earlier backup. It is null if none was named
     /// or if the changes are not known, in which case every block is marked as changed.
     pub changed_bytes: Option<u64>,
+    /// Tells this backup from any other that has had its name, or will have it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// The id of the earlier backup that had the name `since`. The changes are of use only to somebody who has that very backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<String>,
 }
 
 /// A backup that has been ended.

@@ -1,6 +1,6 @@
 //! Reads what has changed in one disk's export, and stores it as chunks and maps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
@@ -15,8 +15,10 @@ use tidewater_transport::Security;
 
 use super::ExportFailed;
 use super::connection::Connection;
+use crate::bucket::Damage;
 use crate::map::{Chunk, Map, Piece, REGION_BYTES, Span, overlapping};
 use crate::point::Region;
+use crate::silence::Silence;
 use crate::turn::Turn;
 use crate::{Archive, CHUNKS_IN_FLIGHT, Progress, REQUESTS_IN_FLIGHT};
 
@@ -33,6 +35,7 @@ pub(super) struct Source {
     data: Connection,
     /// Its holes are what has not changed since the base.
     changes: Option<Connection>,
+    silence: Silence,
 }
 
 impl Source {
@@ -42,9 +45,11 @@ impl Source {
         security: &Security,
     ) -> Result<Self> {
         let data = Connection::new(&export.uri, None, security);
+        let silence = Silence::default();
         Ok(Self {
             disk: export.disk.clone(),
-            size_bytes: data.client(None).await?.size_bytes(),
+            size_bytes: silence.bound(data.client(None)).await??.size_bytes(),
+            silence,
             data,
             changes: since.map(|since| Connection::new(&export.uri, Some(since), security)),
         })
@@ -55,7 +60,8 @@ impl Source {
     }
 
     async fn execute(&self, connection: &Connection, request: Request) -> Result<Reply> {
-        (connection.execute(request).await).with_context(|| ExportFailed(self.disk.clone()))
+        (connection.execute(request, &self.silence).await)
+            .with_context(|| ExportFailed(self.disk.clone()))
     }
 
     /// The parts of the region at `start` that `connection` does not call holes, in order.
@@ -96,6 +102,10 @@ pub(super) struct Copier<'a> {
     pub(super) archive: &'a Archive,
     pub(super) turn: &'a Turn<'a>,
     pub(super) progress: &'a Progress,
+    /// The maps and chunks that the store lists. A point must not build on any other.
+    pub(super) stored: HashSet<String>,
+    /// How many objects of the base were missing or damaged.
+    pub(super) lost: AtomicU64,
     /// Numbers the run's objects.
     pub(super) objects: AtomicU64,
     pub(super) bytes_read: AtomicU64,
@@ -129,20 +139,26 @@ impl Copier<'_> {
         start: u64,
         earlier: Option<&Region>,
     ) -> Result<Option<Region>> {
-        let changed = source
-            .spans(source.changes.as_ref().unwrap_or(&source.data), start)
-            .await?;
-        if changed.is_empty() {
+        let mut changes = source.changes.as_ref();
+        let mut map = Map::default();
+        if let Some(earlier) = earlier {
+            match Map::read(&self.archive.bucket, self.turn.series, &earlier.map).await {
+                Err(error) if error.is::<Damage>() => {
+                    self.lost.fetch_add(1, Relaxed);
+                    changes = None;
+                }
+                read => map = read?,
+            }
+        }
+        let changed = source.spans(changes.unwrap_or(&source.data), start).await?;
+        let is_lost = |chunk: &Chunk| !self.stored.contains(&chunk.name);
+        let lost = map.chunks.iter().filter(|it| is_lost(it)).count();
+        self.lost.fetch_add(lost as u64, Relaxed);
+        if changes.is_some() && changed.is_empty() && lost == 0 {
             return Ok(earlier.cloned());
         }
-        let mut map = match earlier {
-            Some(earlier) => {
-                Map::read(&self.archive.bucket, self.turn.series, &earlier.map).await?
-            }
-            None => Map::default(),
-        };
-        let mut wanted = map.forget(changed);
-        if source.changes.is_some() {
+        let mut wanted = map.forget(changed, is_lost);
+        if changes.is_some() {
             let allocated = source.spans(&source.data, start).await?;
             wanted = wanted
                 .iter()

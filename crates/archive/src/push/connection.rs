@@ -6,16 +6,17 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tidewater_device::{Reply, Request};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::BackupName;
 use tidewater_transport::Security;
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-/// An export that has not answered a request for this long, on any connection, counts as lost. These are judgements.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::silence::Silence;
+
+/// It is a judgement.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Connection {
@@ -54,7 +55,8 @@ impl Connection {
         Ok(Arc::clone(client.insert(new.into())))
     }
 
-    pub(super) async fn execute(&self, request: Request) -> Result<Reply> {
+    /// Tries for as long as the `silence` allows.
+    pub(super) async fn execute(&self, request: Request, silence: &Silence) -> Result<Reply> {
         let persist = async {
             let mut lost = None;
             loop {
@@ -76,6 +78,6 @@ impl Connection {
                 sleep(CONNECT_INTERVAL).await;
             }
         };
-        (timeout(REPLY_TIMEOUT, persist).await).context("its host has gone silent")?
+        silence.bound(persist).await?
     }
 }

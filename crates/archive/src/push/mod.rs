@@ -6,22 +6,24 @@
 mod blocks;
 mod connection;
 
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
+use futures_util::TryStreamExt;
 use jiff::Timestamp;
 use serde::Serialize;
 use tidewater_api::{
-    ArchivedBackup, BackupDisk, BackupSubject, BeginBackup, DiskFilter, EndBackup,
+    ArchivedBackup, BackupDisk, BackupSubject, BeginBackup, Disk, DiskFilter, EndBackup,
 };
 use tidewater_ownership::{BackupName, DiskName};
 
 use self::blocks::{Copier, Source};
 use crate::bucket::Damage;
 use crate::point::{Point, StoredDisk};
-use crate::runs::Series;
-use crate::turn::Turn;
+use crate::runs::{Runs, Series};
+use crate::turn::{Busy, Turn};
 use crate::{Archive, Cluster, Progress};
 
 /// The pauses before further tries at a backup whose export has failed. They outlast a handoff or an agent's restart.
@@ -42,7 +44,7 @@ pub struct Pushed {
     pub bytes_read: u64,
     /// The size of the objects that were stored.
     pub bytes_sent: u64,
-    /// Why earlier tries have failed.
+    /// What had to be sent again, and why earlier tries have failed.
     pub remarks: Vec<String>,
 }
 
@@ -79,7 +81,12 @@ impl Archive {
                 .try_push(cluster, subject, &turn, trusts_base, fresh_since, progress)
                 .await;
             let error = match pushed {
-                Ok(pushed) => return Ok(pushed.map(|it| Pushed { remarks, ..it })),
+                Ok(mut pushed) => {
+                    pushed
+                        .iter_mut()
+                        .for_each(|it| it.remarks.append(&mut remarks));
+                    return Ok(pushed);
+                }
                 Err(error) => error,
             };
             if error.is::<Damage>() && std::mem::take(&mut trusts_base) {
@@ -110,14 +117,21 @@ impl Archive {
         progress: &Progress,
     ) -> Result<Option<Pushed>> {
         let base = match turn.base.as_ref().filter(|_| trusts_base) {
-            Some(run) => Point::read(&self.bucket, turn.series, run).await.map(Some),
+            Some(run) => Point::read(self, turn.series, run).await.map(Some),
             None => Ok(None),
         };
-        let is_fresh = |base: &Point| {
-            fresh_since.is_some_and(|since| (since..Timestamp::now()).contains(&base.at))
+        let is_fresh = async |base: &Point| {
+            let is_young =
+                fresh_since.is_some_and(|since| (since..Timestamp::now()).contains(&base.at));
+            // The point may be of other disks with these names, or lack one that the VM has gained.
+            let ids = BTreeSet::from_iter(base.disks.iter().map(|it| it.id));
+            is_young
+                && (disks_of(cluster, subject).await)
+                    .is_ok_and(|disks| ids == disks.iter().map(|it| it.id).collect())
         };
         let base = match base {
-            Ok(base) if !base.as_ref().is_some_and(is_fresh) => base,
+            Ok(Some(base)) if !is_fresh(&base).await => Some(base),
+            Ok(None) => None,
             needless => {
                 turn.give_up().await;
                 return needless.map(|_| None);
@@ -143,20 +157,24 @@ impl Push<'_> {
             stored = self.store() => stored,
             never = self.turn.beat() => match never {},
         };
-        let committed = match stored {
-            Ok((point, mut pushed)) => self.turn.commit(&point).await.map(|bytes| {
-                pushed.bytes_sent += bytes;
-                pushed
-            }),
+        // Each backup that a disk remembers costs its owner memory. One that is left here goes before the next.
+        let (committed, spent) = match stored {
+            Ok((point, mut pushed)) => match self.turn.commit(&point).await {
+                Ok(bytes) => {
+                    pushed.bytes_sent += bytes;
+                    (Ok(pushed), self.base.map(|it| &it.backup))
+                }
+                Err(error) if error.is::<Busy>() => (Err(error), Some(&self.name)),
+                // Either backup may be the next one's base.
+                Err(error) => (
+                    Err(error.context("its point may or may not have been made")),
+                    None,
+                ),
+            },
             Err(error) => {
                 self.turn.give_up().await;
-                Err(error)
+                (Err(error), Some(&self.name))
             }
-        };
-        // Each backup that a disk remembers costs its owner memory. One that is left here goes before the next.
-        let spent = match &committed {
-            Ok(_) => self.base.map(|it| &it.backup),
-            Err(_) => Some(&self.name),
         };
         if let Some(name) = spent {
             _ = self
@@ -170,7 +188,22 @@ impl Push<'_> {
 
     async fn store(&self) -> Result<(Point, Pushed)> {
         let client = &self.cluster.client;
-        self.abandon_leftovers().await?;
+        let (bucket, disks) = (
+            &self.archive.bucket,
+            disks_of(self.cluster, self.subject).await?,
+        );
+        let names = Vec::from_iter(disks.into_iter().map(|it| it.name));
+        self.abandon_leftovers(&names).await?;
+        let follows = self.newest_of_other_series(&names).await?;
+        let stored = match self.base {
+            Some(_) => {
+                bucket
+                    .list(&self.turn.series.data_folder())
+                    .try_collect()
+                    .await?
+            }
+            None => HashSet::new(),
+        };
         let begin = BeginBackup {
             of: self.subject.clone(),
             name: self.name.clone(),
@@ -183,6 +216,8 @@ impl Push<'_> {
             archive: self.archive,
             turn: self.turn,
             progress: self.progress,
+            stored,
+            lost: AtomicU64::new(0),
             objects: AtomicU64::new(0),
             bytes_read: AtomicU64::new(0),
             bytes_sent: AtomicU64::new(0),
@@ -194,17 +229,27 @@ impl Push<'_> {
         if let Some(export) = ended.given_up.into_iter().next() {
             return Err(anyhow::Error::msg(export.reason).context(ExportFailed(export.disk)));
         }
+        let backup_id = exports.first().and_then(|it| it.id.clone());
+        let lost = copier.lost.into_inner();
+        let remark = || {
+            format!(
+                "The archive has lost {lost} objects of {}, whose data has been sent again. Run `tidewater archive verify`.",
+                self.subject
+            )
+        };
         let pushed = Pushed {
             disks: exports.into_iter().map(|it| it.disk).collect(),
             at,
             bytes_read: copier.bytes_read.into_inner(),
             bytes_sent: copier.bytes_sent.into_inner(),
-            remarks: Vec::new(),
+            remarks: Vec::from_iter((lost > 0).then(remark)),
         };
         Ok((
             Point {
                 at,
                 backup: self.name.clone(),
+                backup_id,
+                follows: Some(follows),
                 disks,
             },
             pushed,
@@ -213,8 +258,13 @@ impl Push<'_> {
 
     async fn store_disk(&self, copier: &Copier<'_>, export: &BackupDisk) -> Result<StoredDisk> {
         let disk = self.cluster.client.disk(&export.disk).await?;
-        let earlier = (self.base.filter(|_| export.changed_bytes.is_some()))
-            .and_then(|base| Some((&base.backup, base.disks.iter().find(|it| it.id == disk.id)?)));
+        // Another backup may have taken the base's name, and its changes are not those since that point.
+        let is_base = |it: &&Point| export.base.is_some() && export.base == it.backup_id;
+        let earlier = (self
+            .base
+            .filter(is_base)
+            .filter(|_| export.changed_bytes.is_some()))
+        .and_then(|base| Some((&base.backup, base.disks.iter().find(|it| it.id == disk.id)?)));
         self.progress.expect(
             earlier
                 .and(export.changed_bytes)
@@ -225,10 +275,9 @@ impl Push<'_> {
         let regions = copier
             .store(&source, earlier.map(|it| &it.1.regions))
             .await?;
-        self.archive
-            .bucket
-            .put(&self.turn.series.mention(&disk.name), Vec::new())
-            .await?;
+        for mention in self.turn.series.mentions(&disk.name) {
+            self.archive.bucket.put(&mention, Vec::new()).await?;
+        }
         Ok(StoredDisk {
             name: disk.name,
             id: disk.id,
@@ -241,30 +290,31 @@ impl Push<'_> {
         })
     }
 
-    /// Abandons the backups that earlier runs of this series have left in the cluster, apart from the base.
-    async fn abandon_leftovers(&self) -> Result<()> {
-        let client = &self.cluster.client;
-        let disks = match self.subject {
-            BackupSubject::Disk(disk) => vec![disk.clone()],
-            BackupSubject::Vm(vm) => {
-                let filter = DiskFilter {
-                    vm: Some(vm.clone()),
-                    ..DiskFilter::default()
-                };
-                client
-                    .disks(&filter)
-                    .await?
-                    .into_iter()
-                    .map(|it| it.name)
-                    .collect()
-            }
-        };
-        if disks.is_empty() {
-            bail!("no disk has the label of that VM");
+    /// Returns what becomes [`Point::follows`]. Call it before the backup begins.
+    async fn newest_of_other_series(&self, disks: &[DiskName]) -> Result<BTreeMap<String, String>> {
+        let (bucket, mut others) = (&self.archive.bucket, BTreeSet::new());
+        for disk in disks {
+            others.extend(Series::all_with(bucket, disk).await?);
         }
+        others.remove(self.turn.series);
+        let mut newest = BTreeMap::new();
+        for series in others {
+            let runs = Runs::list(bucket, &series).await?;
+            newest.extend(
+                runs.points()
+                    .next_back()
+                    .map(|run| (series.0, run.to_string())),
+            );
+        }
+        Ok(newest)
+    }
+
+    /// Abandons the backups that earlier runs of this series have left in the cluster, apart from the base.
+    async fn abandon_leftovers(&self, disks: &[DiskName]) -> Result<()> {
+        let client = &self.cluster.client;
         let own = ArchivedBackup::named(&self.name).map(|it| it.kind());
         for disk in disks {
-            for backup in client.backups(&disk).await? {
+            for backup in client.backups(disk).await? {
                 let is_base = self.base.is_some_and(|it| it.backup == backup.name);
                 if !is_base && ArchivedBackup::named(&backup.name).map(|it| it.kind()) == own {
                     // One that stays only takes one of the disk's places.
@@ -282,4 +332,19 @@ impl Push<'_> {
             abandon,
         }
     }
+}
+
+async fn disks_of(cluster: &Cluster, subject: &BackupSubject) -> Result<Vec<Disk>> {
+    let disks = match subject {
+        BackupSubject::Disk(disk) => vec![cluster.client.disk(disk).await?],
+        BackupSubject::Vm(vm) => {
+            let filter = DiskFilter {
+                vm: Some(vm.clone()),
+                ..DiskFilter::default()
+            };
+            cluster.client.disks(&filter).await?
+        }
+    };
+    ensure!(!disks.is_empty(), "no disk has the label of that VM");
+    Ok(disks)
 }

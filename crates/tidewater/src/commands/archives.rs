@@ -4,16 +4,16 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use jiff::tz::TimeZone;
-use jiff::{Timestamp, civil};
+use jiff::Timestamp;
 use serde_json::json;
-use tidewater_api::units::{parse_duration, show_size};
+use tidewater_api::units::show_size;
 use tidewater_api::{ArchiveId, BackupSubject, DiskFilter, SetSchedule};
 use tidewater_archive::{Archive, Cluster, Progress, Pushed, Restore};
 use tidewater_ownership::{DiskName, Epoch, HostName};
 
+use super::archive_times::{moment, period, retention};
 use super::backups::Subject;
 use crate::access::Access;
 use crate::daemon::{Daemon, stop_requested};
@@ -66,7 +66,7 @@ pub(crate) enum ArchiveCommand {
         #[command(flatten)]
         place: Place,
         /// How long a point is kept, such as 30d
-        #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = retention)]
         keep: Duration,
     },
     /// Run the service that backs disks up on a schedule, and prunes. Several may share one
@@ -121,10 +121,10 @@ pub(crate) struct Serve {
     #[arg(long)]
     all: bool,
     /// The time between backups, such as 6h
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = period)]
     every: Duration,
     /// How long a point is kept, such as 30d
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = retention)]
     keep: Duration,
 }
 
@@ -211,7 +211,7 @@ impl ArchiveCommand {
                 fail_with(&verified.problems)
             }
             Self::Prune { place, keep } => {
-                let pruned = place.open().await?.prune(keep, &[]).await?;
+                let pruned = place.open().await?.prune(keep).await?;
                 output.answer(
                     &pruned,
                     format!(
@@ -299,16 +299,4 @@ async fn push(archive: &Archive, cluster: &Cluster, of: Pushes, output: &Output)
 fn fail_with(problems: &[String]) -> Result<()> {
     ensure!(problems.is_empty(), "{}", problems.join("\n"));
     Ok(())
-}
-
-/// Reads a time with an offset, or a local one. A day alone is refused, because either of its ends may be meant.
-fn moment(text: &str) -> Result<Timestamp> {
-    let text = text.trim();
-    match (text.parse::<Timestamp>(), text.parse::<civil::DateTime>()) {
-        (Ok(at), _) => Ok(at),
-        (_, Ok(local)) if text.contains(':') => Ok(TimeZone::system()
-            .to_ambiguous_timestamp(local)
-            .unambiguous()?),
-        _ => bail!("give a day and a time, such as \"2027-01-09 12:00\" or 2027-01-09T12:00:00Z"),
-    }
 }

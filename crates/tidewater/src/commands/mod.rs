@@ -2,6 +2,7 @@
 //! them.
 
 mod adoption;
+mod archive_times;
 mod archives;
 mod attachments;
 mod backups;

@@ -60,6 +60,9 @@ pub(super) async fn begin_backup(
             ),
             host: export.exporter.host.clone(),
             changed_bytes: export.changed_bytes,
+            id: Some(id.to_string()),
+            base: (cluster.catalog.disks.get(&record.id))
+                .and_then(|it| Some(it.backup(*id)?.base?.to_string())),
         });
         let disks = shown.collect();
         Ok((revise_each(cluster, changes)?, BegunBackup { disks }))
