@@ -19,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_ownership::{DiskId, DiskName, HostName, MoveId};
 use tidewater_transport::Security;
+use tidewater_version::Addition;
 
 use crate::agent::{AgentKey, CasRequest, CasResponse, LocatedRecord, Orders, Receipt};
 use crate::failover::{Controllers, RetryPolicy};
@@ -32,7 +33,7 @@ type ClientResult<T> = Result<T, ClientError>;
 /// It keeps asking the controller that last gave a final response. Clones share their connections
 /// and that preference.
 #[derive(Clone, Debug)]
-pub struct Client(Arc<Controllers>, Option<AgentKey>);
+pub struct Client(Arc<Controllers>, Option<AgentKey>, Option<fn(Addition)>);
 
 /// Calls for agents. Each makes one pass over the controllers, and leaves retrying to the caller.
 impl Client {
@@ -46,7 +47,13 @@ impl Client {
     /// Makes the requests for orders and for compare-and-swaps say which agent they come from.
     #[must_use]
     pub fn with_key(self, key: AgentKey) -> Self {
-        Self(self.0, Some(key))
+        Self(self.0, Some(key), self.2)
+    }
+
+    /// Has `notice` called for each answer that the previous release could not have read.
+    #[must_use]
+    pub fn watching_for_additions(self, notice: fn(Addition)) -> Self {
+        Self(self.0, self.1, Some(notice))
     }
 
     fn signed(&self, request: RequestBuilder) -> RequestBuilder {
@@ -215,7 +222,11 @@ impl Client {
 impl Client {
     /// Makes a client for `controllers`, each of which is `NAME:PORT`. It connects when first used.
     pub fn new(controllers: Vec<String>, security: &Security) -> Self {
-        Self(Arc::new(Controllers::new(&controllers, security)), None)
+        Self(
+            Arc::new(Controllers::new(&controllers, security)),
+            None,
+            None,
+        )
     }
 
     /// A summary of the cluster.
@@ -637,7 +648,7 @@ impl Client {
     }
 
     /// Reads every page of a list.
-    async fn list<T: DeserializeOwned>(
+    async fn list<T: DeserializeOwned + serde::Serialize>(
         &self,
         path: &str,
         filter: &impl Serialize,
@@ -656,7 +667,7 @@ impl Client {
         }
     }
 
-    async fn send_without_body<T: DeserializeOwned>(
+    async fn send_without_body<T: DeserializeOwned + serde::Serialize>(
         &self,
         method: Method,
         path: &str,
@@ -665,7 +676,7 @@ impl Client {
             .await
     }
 
-    async fn send<T: DeserializeOwned>(
+    async fn send<T: DeserializeOwned + serde::Serialize>(
         &self,
         method: Method,
         path: &str,
@@ -677,7 +688,7 @@ impl Client {
         .await
     }
 
-    async fn call<T: DeserializeOwned>(
+    async fn call<T: DeserializeOwned + serde::Serialize>(
         &self,
         policy: RetryPolicy,
         method: Method,
@@ -685,11 +696,15 @@ impl Client {
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> ClientResult<T> {
         let body = self.0.call(policy, method, path, fill).await?;
-        serde_json::from_slice(&body).map_err(|error| {
+        let answer = serde_json::from_slice(&body).map_err(|error| {
             ClientError::Unknown(format!(
                 "cannot read the controller's answer ({error}). Use the command line of the controller's version"
             ))
-        })
+        })?;
+        if let Some(notice) = self.2 {
+            Addition::find_variant(&answer).map(notice);
+        }
+        Ok(answer)
     }
 }
 

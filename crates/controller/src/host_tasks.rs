@@ -5,6 +5,7 @@ use tidewater_api::agent::{HostTask, Verified};
 use tidewater_cluster::Cluster;
 use tidewater_cluster::fleet::PendingHostTask;
 use tidewater_ownership::HostName;
+use tidewater_version::{Addition, Version};
 
 use crate::controller::Controller;
 
@@ -16,6 +17,8 @@ pub(crate) struct HostTaskHandle<'a> {
     controller: &'a Controller,
     host: HostName,
     id: u64,
+    /// Why the task was left out of those orders.
+    addition: Option<Addition>,
 }
 
 /// How far a host task has got.
@@ -29,7 +32,8 @@ pub(crate) enum HostTaskState {
 }
 
 impl<'a> HostTaskHandle<'a> {
-    /// Adds a task to the host's orders. Returns `None` if the host already has too many.
+    /// Adds a task to the host's orders. Returns `None` if the host already has too many. A task that the previous
+    /// release cannot read fails at once until the upgrade is finished, because an agent would reject all of its orders.
     pub(crate) fn new(
         controller: &'a Controller,
         host: &HostName,
@@ -37,25 +41,28 @@ impl<'a> HostTaskHandle<'a> {
     ) -> Option<Self> {
         let id = fastrand::u64(..);
         let mut cluster = controller.state.write();
+        let is_upgrading = cluster.catalog.cluster_version() < Version::ADDITIONS;
+        let addition = Addition::find(&host_task).filter(|_| is_upgrading);
         let host_tasks = cluster.fleet.host_tasks.entry(host.clone()).or_default();
         (host_tasks.len() < TASKS_PER_HOST_MAX).then(|| {
-            host_tasks.insert(
-                id,
-                PendingHostTask {
-                    host_task,
-                    outcome: None,
-                },
-            );
+            if addition.is_none() {
+                let outcome = None;
+                host_tasks.insert(id, PendingHostTask { host_task, outcome });
+            }
             controller.notify([host]);
             Self {
                 controller,
                 host: host.clone(),
                 id,
+                addition,
             }
         })
     }
 
     pub(crate) fn state(&self, cluster: &Cluster) -> HostTaskState {
+        if let Some(addition) = &self.addition {
+            return HostTaskState::Done(Err(addition.to_string()));
+        }
         match cluster
             .fleet
             .host_tasks

@@ -45,14 +45,20 @@ impl Bar {
 
 /// The role and the name of the [`Revocation`] that is about the holder with this `role` and `name`.
 ///
-/// Every controller and agent must be able to read every revocation, and earlier builds do not know
-/// the later roles. So those are filed as guests, under names that no disk can have.
+/// Every controller and agent must be able to read every revocation, so a role that the previous release does
+/// not know is filed as a guest, under a name that no disk can have. A role's place never changes once it is released.
 pub fn filed_under(role: Role, name: &str) -> (Role, Cow<'_, str>) {
     match role {
         Role::Cinder | Role::Nova | Role::Bridge | Role::Maintainer => {
             (Role::Guest, format!("{role}:{name}").into())
         }
-        _ => (role, name.into()),
+        Role::Controller
+        | Role::Host
+        | Role::Operator
+        | Role::Viewer
+        | Role::Guest
+        | Role::Libvirt
+        | Role::Backup => (role, name.into()),
     }
 }
 

@@ -8,15 +8,20 @@
 //!    version ([`Version::agree`]).
 //! 2. The registry stores the *cluster's version*, and every daemon runs that version or the next
 //!    ([`Version::admit`]). An operator raises it once every daemon has been upgraded. Until then no
-//!    daemon stores anything that only the next version understands.
+//!    daemon stores anything that only the next version understands. The places where values are stored or sent
+//!    see to that themselves ([`Addition`]).
 //!
 //! A cluster that is stopped needs neither rule, and may be as old as [`Version::FIRST_STORED`].
 //!
 //! CONTRIBUTING.md says how to change a format.
 
+pub mod additions;
+
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize};
+
+pub use self::additions::Addition;
 
 /// The newest format of the files on a host. The previous release refuses it, so a file gets it only once the cluster's
 /// version is [`Version::ADDITIONS`].

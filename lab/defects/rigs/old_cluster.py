@@ -29,7 +29,7 @@ STANDBYS = {"sync": "--sync", "async": "", "imported": "", "backed-up": ""}
 # This block of `backed-up` is written after its first backup.
 CHANGED_AT = 16 * MIB
 # From version 12 on, these disks have a snapshot and a point in the archive, both of their first write.
-KEPT, ARCHIVE = ["plain", "sync", "async", "moved", "held"], f"{SITE}/archive --key {SITE}/archive.key"
+KEPT, ARCHIVE = ["plain", "sync", "async", "moved", "held"], f"file://{SITE}/archive --key {SITE}/archive.key"
 
 
 class Guest:

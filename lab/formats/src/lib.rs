@@ -13,6 +13,7 @@
 //! `TIDEWATER_BLESS=1 cargo test -p tidewater-formats` writes the golden files that are missing. It
 //! never replaces one, so a released version's files cannot change by accident.
 
+mod members;
 mod retired;
 mod rules;
 mod schema;
@@ -21,6 +22,7 @@ mod source;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+pub use members::serialized_name;
 pub use retired::Retirements;
 pub use rules::{Family, violations};
 pub use schema::Schema;

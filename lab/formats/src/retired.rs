@@ -12,7 +12,8 @@ impl Retirements {
         Self::parse(include_str!("../retired.txt"))
     }
 
-    pub(crate) fn parse(text: &str) -> Self {
+    /// Reads the text of such a file.
+    pub fn parse(text: &str) -> Self {
         let lines = (text.lines()).filter(|line| !line.is_empty() && !line.starts_with('#'));
         let subject = |line: &str| match line.split_once(": ") {
             Some((subject, _reason)) => subject.to_owned(),

@@ -9,9 +9,10 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    AgentId, Arrival, CopyReport, CopyState, Deletion, MonotonicTimestamp, Registration, Report,
-    Standing,
+    AgentId, Arrival, CopyReport, CopyState, Deletion, MonotonicTimestamp, Receipt, Registration,
+    Report, Standing,
 };
+use tidewater_api::pulse::{Heartbeat, Upgraded};
 use tidewater_api::reporting::{Abridger, BUSY_INTERVAL, INTERVAL, interval};
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, ReplicaNotes};
@@ -19,7 +20,7 @@ use tidewater_version::Version;
 use tokio::time::{sleep, sleep_until};
 
 use super::{addresses, looks, taps};
-use crate::context::Remembered;
+use crate::context::{Context, Remembered};
 use crate::control::activity::ActivityMeter;
 use crate::control::lag_bounds::LagBounds;
 use crate::control::positions::Positions;
@@ -101,7 +102,7 @@ pub(crate) async fn keep_reporting(
         // without a leader does not flood the other controllers.
         let heartbeat = abridger.heartbeat(report);
         let sent_at = Instant::now();
-        match context.client.report(context.name(), &heartbeat).await {
+        match send(&context, &heartbeat).await {
             Ok(receipt) => {
                 activity.note_receipt(receipt.stamp, Instant::now());
                 if std::mem::take(&mut is_failing) || reporter.receipt.is_none() {
@@ -119,11 +120,15 @@ pub(crate) async fn keep_reporting(
                     arrivals
                         .change(|known| Arrival::merge(known, receipt.arrivals, context.name()));
                 }
-                if receipt.standing.is_some() {
+                // A registry that was begun after a loss may have an earlier version, until its upgrade is finished too.
+                let version = |it: Option<Standing>| it.map(|it| it.cluster_version);
+                if receipt.standing.is_some()
+                    && version(receipt.standing) >= version(*standing.borrow())
+                {
                     standing.change(|known| *known = receipt.standing);
                 }
-                let version = (standing.borrow()).map_or(Version::FIRST, |it| it.cluster_version);
-                let raise = |known: &mut Option<_>| known.replace(version) != Some(version);
+                let version = version(*standing.borrow()).max(Some(Version::FIRST));
+                let raise = |known: &mut Option<_>| std::mem::replace(known, version) != version;
                 context.cluster_version.send_if_modified(raise);
                 context.drives.learn_fill_limit(receipt.fill_limit);
                 abridger.is_fleet_large = receipt.wants_fewer_reports;
@@ -180,6 +185,27 @@ pub(crate) async fn keep_reporting(
             sleep_until(earliest.into()).await;
         }
     }
+}
+
+/// Sends `heartbeat` in a form that no controller takes which is older than the cluster has ever been.
+async fn send(context: &Context, heartbeat: &Heartbeat) -> Result<Receipt, ClientError> {
+    let (client, reached) = (&context.client, *context.cluster_version.borrow());
+    let (Heartbeat::Report(report), Some(reached)) =
+        (heartbeat, reached.filter(|it| *it >= Version::ADDITIONS))
+    else {
+        return client.report(context.name(), heartbeat).await;
+    };
+    let mut answer = client
+        .report(context.name(), &Upgraded::Since(reached, report))
+        .await;
+    if let Err(ClientError::Refused { message, .. }) = &mut answer
+        && message.contains("missing field `protocol_version`")
+    {
+        *message = format!(
+            "the leading controller has missed the cluster's upgrade. Upgrade it to version {reached}"
+        );
+    }
+    answer
 }
 
 /// Whether systemd has a shutdown or a reboot scheduled, or has begun one. Its files are in memory, so this cannot hang.

@@ -19,7 +19,7 @@ use tidewater_ownership::{
     Gaps, HostName, PlainClient, Position, Rivalry, Stamp, Stamps, Ticket, Tickets,
 };
 use tidewater_transport::{ClientCertProof, Connection};
-use tidewater_version::Version;
+use tidewater_version::{Addition, Version};
 use tidewater_volume::RecoveryPoint;
 
 use crate::context::Context;
@@ -498,9 +498,18 @@ async fn ask(
     hello: &PeerHello,
     version: Version,
 ) -> io::Result<PeerResponse> {
+    expect_readable(hello, version)?;
     FrameWriter::new(&mut *connection).write(hello, &[]).await?;
     protect(connection, hello, version);
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
+}
+
+/// Fails if a peer of this `version` could not decode `frame`.
+fn expect_readable(frame: &impl Serialize, version: Version) -> io::Result<()> {
+    match (version < Version::ADDITIONS).then(|| Addition::find(frame)) {
+        Some(Some(addition)) => Err(io::Error::new(io::ErrorKind::Unsupported, addition)),
+        _ => Ok(()),
+    }
 }
 
 /// Runs the first half of the accepting side of the handshake, and returns the caller's hello.
@@ -551,6 +560,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
 
 /// Completes the accepting side of the handshake.
 pub async fn send_response(connection: &mut Connection, response: &PeerResponse) -> io::Result<()> {
+    expect_readable(response, Version(connection.agreed_version))?;
     tokio::time::timeout(TIMEOUT, FrameWriter::new(connection).write(response, &[]))
         .await?
         .map(drop)

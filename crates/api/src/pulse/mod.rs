@@ -15,6 +15,7 @@ use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, HostName};
+use tidewater_version::Version;
 
 pub use self::packing::PackedActivity;
 use crate::agent::{AgentId, LagBound, MonotonicTimestamp, RegistryMark, Report, StandbyReport};
@@ -30,6 +31,15 @@ pub enum Heartbeat {
     /// Something else has.
     #[serde(untagged)]
     Report(Box<Report>),
+}
+
+/// A report of an agent that knows its cluster to have finished an upgrade. An older controller cannot decode it, and so
+/// cannot lead that agent with a registry from before the upgrade.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Upgraded<R> {
+    /// The version that the cluster has reached, and the report.
+    Since(Version, R),
 }
 
 /// The fields of a [`Report`] that change while nothing happens.

@@ -2,9 +2,9 @@
 //!
 //! The registry's generation entry holds the cluster's version, and every update expects that entry
 //! to be unchanged. So from the moment at which the version rises, an older controller can commit
-//! nothing. Before that moment, newer controllers must store nothing new. If one does all the same,
-//! an older controller that reads the entry stops, because it would otherwise drop the unknown
-//! field when it next wrote that entry.
+//! nothing. Before that moment, a newer controller refuses each update that would store something new.
+//! An older controller that reads such an entry all the same stops, because it would otherwise drop the
+//! unknown field when it next wrote that entry.
 
 use serde::Deserialize;
 use tidewater_version::{Mismatch, Version};

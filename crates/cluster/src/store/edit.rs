@@ -9,6 +9,7 @@ use tidewater_ownership::{
     Applied, Change, CopyLocation, DiskRecord, Move, MoveId, MoveStats, Origin, Outcome, Refusal,
 };
 use tidewater_registry::{Revision, Transaction};
+use tidewater_version::{Addition, Version, additions};
 
 use super::catalog::Catalog;
 use super::entries::{
@@ -34,6 +35,10 @@ pub struct RegistryUpdate {
     awaited: Option<String>,
     /// See [`Self::takes_room`].
     takes_room: bool,
+    /// Whether the previous release may still have to read the registry.
+    is_upgrading: bool,
+    /// See [`Self::addition`].
+    addition: Option<Addition>,
 }
 
 /// A log line that describes one change, with the disk and the move that it concerns.
@@ -67,6 +72,8 @@ impl RegistryUpdate {
             notes: Vec::new(),
             awaited: None,
             takes_room: false,
+            is_upgrading: generation.is_some_and(|it| it.cluster_version < Version::ADDITIONS),
+            addition: None,
         };
         edit.expect(Generation::ID, generation)
     }
@@ -84,6 +91,10 @@ impl RegistryUpdate {
 
     /// Writes an entry, whatever its present value is.
     pub fn put<T: Entry>(mut self, id: &T::Id, value: &T) -> Self {
+        if self.is_upgrading && self.addition.is_none() {
+            self.addition =
+                Addition::of_member(additions::KEYS, T::PREFIX).or_else(|| Addition::find(value));
+        }
         let json = serde_json::to_vec(value).expect("entries came from JSON, and have text keys");
         self.transaction = self.transaction.put(T::key(id), json);
         self
@@ -105,6 +116,7 @@ impl RegistryUpdate {
         self.notes.extend(other.notes);
         self.awaited = self.awaited.or(other.awaited);
         self.takes_room |= other.takes_room;
+        self.addition = self.addition.or(other.addition);
         self
     }
 
@@ -118,6 +130,12 @@ impl RegistryUpdate {
     /// What the update waits for, if it is held back.
     pub fn why_held_back(&self) -> Option<&str> {
         self.awaited.as_deref()
+    }
+
+    /// What the update would store that the previous release cannot read, before the upgrade is finished. Such an update
+    /// is refused.
+    pub fn addition(&self) -> Option<&Addition> {
+        self.addition.as_ref()
     }
 
     /// Whether the update makes or grows a copy. Two such updates need not conflict, although they count on the same
@@ -134,7 +152,8 @@ impl RegistryUpdate {
 
     /// Whether the two updates are independent, and fit into one transaction.
     pub fn can_join(&self, other: &Self) -> bool {
-        self.run == other.run && self.transaction.can_join(&other.transaction)
+        let is_refused = self.addition.is_some() || other.addition.is_some();
+        !is_refused && self.run == other.run && self.transaction.can_join(&other.transaction)
     }
 
     /// Adds a line to log once the update is committed.

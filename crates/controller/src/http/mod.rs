@@ -25,6 +25,7 @@ mod libvirt;
 mod metrics;
 mod monitoring;
 mod moves;
+mod old_commands;
 mod openstack;
 mod parameters;
 mod placement;

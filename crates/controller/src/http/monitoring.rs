@@ -19,6 +19,7 @@ use tidewater_policy::monitoring::silence;
 use tidewater_policy::{capacity, events, views};
 use utoipa_axum::routes;
 
+use super::old_commands;
 use super::reply::{PAGE_ITEMS_MAX, Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
 use crate::store::Backup;
@@ -77,7 +78,11 @@ async fn status(State(controller): Shared) -> Reply<Status> {
 /// The alerts that are firing now.
 #[utoipa::path(get, path = "/v1/alerts", tag = "monitoring", params(AlertFilter),
     responses((status = OK, body = [Alert])))]
-async fn alerts(State(controller): Shared, Query(filter): Query<AlertFilter>) -> Reply<Vec<Alert>> {
+async fn alerts(
+    State(controller): Shared,
+    Query(filter): Query<AlertFilter>,
+    headers: HeaderMap,
+) -> Reply<Vec<Alert>> {
     // A new leader must listen for long enough to notice silent hosts. Otherwise it would show no
     // alerts for them. But a lag alert is promised sooner than that. It waits only for the command
     // of a disk that the last leader has left waiting.
@@ -100,10 +105,12 @@ async fn alerts(State(controller): Shared, Query(filter): Query<AlertFilter>) ->
         () = has_lag_alert => {}
     }
     crate::live_state::blocking(|| refresh_alerts(&controller));
-    Ok(Json(controller.read(|cluster| match filter.all {
+    let mut alerts = controller.read(|cluster| match filter.all {
         true => silence::unfolded(cluster),
         false => Vec::from_iter(cluster.fleet.alerts.values().cloned()),
-    })))
+    });
+    old_commands::make_readable(&headers, &mut alerts);
+    Ok(Json(alerts))
 }
 
 /// The events after a cursor, once there are any or after 20 seconds.
@@ -112,7 +119,7 @@ async fn alerts(State(controller): Shared, Query(filter): Query<AlertFilter>) ->
 async fn events(
     State(controller): Shared,
     Query(EventCursor { after }): Query<EventCursor>,
-    _headers: HeaderMap,
+    headers: HeaderMap,
 ) -> Reply<Events> {
     if let Some(cursor) = after.as_ref().filter(|cursor| !EventLog::is_cursor(cursor)) {
         return Err(ApiError::invalid(format!(
@@ -125,7 +132,9 @@ async fn events(
     });
     let events = tokio::time::timeout(EVENT_TIMEOUT, events).await;
     let no_events = |_| controller.read(|cluster| cluster.fleet.events.after(after.as_deref()));
-    Ok(Json(events.unwrap_or_else(no_events)))
+    let mut events = events.unwrap_or_else(no_events);
+    old_commands::keep_readable(&headers, &mut events.events);
+    Ok(Json(events))
 }
 
 /// The newest 200 events, newest first.
@@ -145,6 +154,7 @@ async fn past_events(
     State(controller): Shared,
     Query(EventPeriod { since }): Query<EventPeriod>,
     Query(paging): Query<Paging>,
+    headers: HeaderMap,
 ) -> Reply<Page<Event>> {
     let start = match after(&paging, |cursor| cursor.parse().ok())? {
         (Bound::Unbounded, _) => since.map_or(Bound::Unbounded, Bound::Included),
@@ -154,7 +164,9 @@ async fn past_events(
         let events = events::since(cluster, start, PAGE_ITEMS_MAX + 1);
         Ok(page(&paging, events.into_iter(), |it| it.at.to_string()))
     });
-    listed.await.map(Json)
+    let mut listed = listed.await?;
+    old_commands::keep_readable(&headers, &mut listed.items);
+    Ok(Json(listed))
 }
 
 /// Whose certificate this request was made with.

@@ -60,6 +60,8 @@ impl Store {
     ) -> ApiResult<Stored> {
         let mut stored = Stored::default();
         updates.retain(|update| update.why_held_back().is_none());
+        // The error of such an update must not keep the others from being committed.
+        let refused = updates.extract_if(.., |it| it.addition().is_some()).last();
         if updates.len() > COMMITS_AT_ONCE {
             let groups = group(std::mem::take(&mut updates)).into_iter();
             let (joined, members): (Vec<_>, Vec<_>) =
@@ -73,6 +75,7 @@ impl Store {
                 }
             }
         }
+        updates.extend(refused);
         for revision in self.commit_each(updates, COMMITS_AT_ONCE, by).await? {
             match revision {
                 Some(revision) => stored.latest = stored.latest.max(revision),
@@ -125,7 +128,8 @@ mod tests {
     use tidewater_ownership::{DiskId, DiskName};
 
     use super::*;
-    use tidewater_cluster::store::NameEntry;
+    use tidewater_cluster::store::{Entry, Generation, NameEntry};
+    use tidewater_version::Version;
 
     #[tokio::test]
     async fn an_update_that_conflicts_does_not_take_its_group_with_it() {
@@ -151,5 +155,47 @@ mod tests {
         let names = Vec::from_iter((0..500).map(name));
         let read = store.read::<NameEntry, NameEntry>(&name(0), &names).await;
         assert!(read.unwrap().many.iter().all(Option::is_some));
+    }
+
+    /// Stands for a later form of a host's entry, which has an ordinary key.
+    #[derive(serde::Serialize, serde::Deserialize, Clone, Debug)]
+    struct HostEntry {
+        colour: u8,
+    }
+
+    impl Entry for HostEntry {
+        type Id = str;
+        const PREFIX: &str = "host";
+    }
+
+    #[tokio::test]
+    async fn an_update_that_stores_something_new_is_refused_alone_until_the_upgrade_is_finished() {
+        let directory = tempfile::tempdir().unwrap();
+        let registry = tidewater_registry::open(directory.path().to_str().unwrap(), None);
+        let registry = registry.await.unwrap();
+        let store = Store { registry };
+        store.check_generation().await.unwrap();
+        let generation = async || store.get::<Generation>(Generation::ID).await.unwrap();
+        for (number, version) in [(1, Version::FIRST), (2, Version::ADDITIONS)] {
+            store
+                .raise(&generation().await.unwrap(), version)
+                .await
+                .unwrap();
+            let begun = RegistryUpdate::new(generation().await.as_ref());
+            let name = format!("disk-{number}").parse::<DiskName>().unwrap();
+            let usual = begun
+                .clone()
+                .put(&name, &NameEntry(DiskId::from_u128(number)));
+            let new = begun.put("ash", &HostEntry { colour: 1 });
+
+            let refusal = store.commit_all(vec![new, usual], "test").await.err();
+            let is_stored = store.get::<HostEntry>("ash").await.unwrap().is_some();
+            assert_eq!(is_stored, version == Version::ADDITIONS);
+            assert_eq!(
+                refusal.is_some_and(|it| it.to_string().contains("upgrade finish")),
+                !is_stored
+            );
+            assert!(store.get::<NameEntry>(&name).await.unwrap().is_some());
+        }
     }
 }

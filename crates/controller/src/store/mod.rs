@@ -92,6 +92,9 @@ impl Store {
         if edit.why_held_back().is_some() {
             return Ok(None);
         }
+        if let Some(addition) = edit.addition() {
+            return Err(ApiError::conflict(addition));
+        }
         let run = edit.run.clone();
         let (transaction, notes) = edit.finish();
         match self.registry.commit(transaction).await {

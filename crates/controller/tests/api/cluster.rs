@@ -37,6 +37,8 @@ pub(crate) struct Cluster {
     pub flags: Vec<String>,
     pub security: Security,
     pub directory: TempDir,
+    /// What the clients that are made from now on do with an answer that the previous release could not read.
+    pub on_addition: fn(tidewater_version::Addition),
     kind: Kind,
     controllers: Vec<Option<JoinHandle<()>>>,
     pub etcd: Option<Etcd>,
@@ -97,7 +99,13 @@ impl Cluster {
     /// Starts a cluster with the hosts `ash` and `aspen` in rack `a`, and `birch` and `beech` in
     /// rack `b`.
     pub(crate) async fn start(kind: Kind) -> Self {
-        let mut cluster = Self::without_hosts(kind, Security::insecure()).await;
+        (Self::without_hosts(kind, Security::insecure()).await)
+            .with_hosts()
+            .await
+    }
+
+    pub(crate) async fn with_hosts(self) -> Self {
+        let mut cluster = self;
         for host in ["ash", "aspen", "birch", "beech"] {
             let mut agent = Agent::new(host, &host[..1], cluster.new_client(&cluster.security));
             agent.start();
@@ -135,6 +143,7 @@ impl Cluster {
             registry: tidewater_registry::open(&location, None).await.unwrap(),
             agents: BTreeMap::new(),
             flags: Vec::new(),
+            on_addition: drop,
             addresses,
             security,
             directory,
@@ -154,6 +163,7 @@ impl Cluster {
                 .collect(),
             security,
         )
+        .watching_for_additions(self.on_addition)
     }
 
     /// Starts the controllers in order, so that the first becomes the leader.

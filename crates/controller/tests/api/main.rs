@@ -1,10 +1,17 @@
 //! Real controllers on a real registry, with scripted agents that speak the protocol.
 
-/// Runs each story against both registries.
+/// Runs each story against both registries, and once more before `upgrade finish`.
 macro_rules! on_both_registries {
     ($($story:ident),+ $(,)?) => {
         on_both_registries!(@ embedded, Embedded, $($story),+);
         on_both_registries!(@ etcd, Etcd, $($story),+);
+        mod upgrading {$(
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $story() {
+                let story = async { super::$story(crate::unfinished::start(stringify!($story)).await).await };
+                crate::cluster::patiently(story).await;
+            }
+        )+}
     };
     (@ $module:ident, $kind:ident, $($story:ident),+) => {
         mod $module {$(
@@ -64,6 +71,7 @@ mod slow_machines;
 mod snapshots;
 mod standbys;
 mod survivors;
+mod unfinished;
 mod upgrades;
 mod waits;
 mod whole_vms;

@@ -4,6 +4,7 @@
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 use tidewater_api::agent::AgentId;
+use tidewater_api::pulse::Upgraded;
 use tidewater_api::wire::VERSION_HEADER;
 use tidewater_api::{Disk, DiskFilter, FinishUpgrade};
 use tidewater_registry::Transaction;
@@ -28,6 +29,7 @@ on_both_registries!(
     agents_of_versions_before_12_are_refused,
     a_running_controller_stops_when_the_version_rises_past_it,
     a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored,
+    a_host_that_has_seen_a_later_upgrade_is_not_led,
     a_caller_two_versions_away_and_an_unknown_option_are_refused,
 );
 
@@ -186,6 +188,19 @@ async fn a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored(
         let undo = Transaction::new().put(&key, original.clone());
         let _ = cluster.registry.commit(undo).await.unwrap();
     }
+}
+
+async fn a_host_that_has_seen_a_later_upgrade_is_not_led(mut cluster: Cluster) {
+    let (sender, mut reports) = tokio::sync::mpsc::unbounded_channel();
+    cluster.agents["ash"].script(move |report| drop(sender.send(report.clone())));
+    let report = reports.recv().await.unwrap();
+    cluster.agent("ash").stop().await;
+    let send = async |reached| {
+        let report = Upgraded::Since(reached, &report);
+        cluster.client.report(&name("ash"), &report).await
+    };
+    assert_refused(send(Version::CURRENT.next()).await, "Upgrade it");
+    send(Version::CURRENT).await.unwrap();
 }
 
 async fn a_caller_two_versions_away_and_an_unknown_option_are_refused(cluster: Cluster) {

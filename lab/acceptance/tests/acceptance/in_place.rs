@@ -11,7 +11,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::{
-    Builder, Cluster, FileSystem, PowerLoss, Role, Run, StandbyState, TIMEOUT, built_binary,
+    Builder, Cluster, FileSystem, PowerLoss, Role, Run, StandbyState, Store, TIMEOUT, built_binary,
     have_root, previous_binary, version_11_binary, wait_for, wait_until,
 };
 use tidewater_volume::storage::{LocalDirectory, Slot};
@@ -273,7 +273,8 @@ fn a_file_waits_until_a_tenth_of_the_drive_stays_free_or_its_standby_is_promoted
     // The larger room would hold the image several times, and is less than a tenth.
     for (room, is_promoted) in [("-l4K", false), ("-l160M", false), ("-l160M", true)] {
         let hosts = three_old_hosts()?.file_systems(FileSystem::Ext4, 2048 * MIB);
-        run_scenario(hosts, |cluster| {
+        // An embedded store would start cold with the new controller, and no standby then counts as in sync without its owner.
+        run_scenario(hosts.store(Store::Etcd { members: 1 }), |cluster| {
             let (path, guest) = import_in_place(cluster)?;
             protect(cluster, "--sync")?;
             let (ash, file) = (cluster.node("ash"), path.with_file_name("room"));

@@ -1,0 +1,36 @@
+//! Keeps events and alerts readable for the previous release's command line, which rejects a whole answer for one
+//! kind that it does not know. That command line is still in use after `upgrade finish`.
+
+use axum::http::HeaderMap;
+use tidewater_api::wire::VERSION_HEADER;
+use tidewater_api::{Alert, AlertKind, Event};
+use tidewater_version::{Addition, Version};
+
+/// Whether the caller has said that it is of an earlier version. A script says nothing, and is told everything.
+fn is_old(headers: &HeaderMap) -> bool {
+    let version = (headers.get(VERSION_HEADER)).and_then(|it| it.to_str().ok()?.parse().ok());
+    version.is_some_and(|it| Version(it) < Version::ADDITIONS)
+}
+
+/// Leaves out the `events` that the caller could not read.
+pub(super) fn keep_readable(headers: &HeaderMap, events: &mut Vec<Event>) {
+    if is_old(headers) {
+        events.retain(|event| Addition::find_variant(event).is_none());
+    }
+}
+
+/// Gives each of the `alerts` a kind that the caller knows. To leave one out would say that all is well.
+pub(super) fn make_readable(headers: &HeaderMap, alerts: &mut [Alert]) {
+    let is_unknown = |alert: &&mut Alert| Addition::find_variant(&alert.kind).is_some();
+    for alert in alerts
+        .iter_mut()
+        .filter(|_| is_old(headers))
+        .filter(is_unknown)
+    {
+        alert.message = format!("{}: {}", alert.kind, alert.message);
+        alert.kind = match alert.disk.is_some() || alert.host.is_some() {
+            true => AlertKind::CopyError,
+            false => AlertKind::RegistryUnhealthy,
+        };
+    }
+}
