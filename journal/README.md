@@ -196,6 +196,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
 | [threat-model](threat-model.md) | what a stolen key or a captured host can still do, and the bounds on input |
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
+| [additions](additions.md) | why whatever the previous release cannot read is refused where it is stored or sent |
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old builds that test this |
 | [rare-failures](rare-failures.md) | why whole runs of the suite failed, and what found the causes |
 | [races-in-tests](races-in-tests.md) | how races were looked for in the tests, and the two that were the product's |
