@@ -31,7 +31,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A standby that lags by more than this has an alert.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 /// This many blocks fit in one response.
-const LENT_BLOCKS_MAX: usize = 12;
+pub(super) const LENT_BLOCKS_MAX: usize = 12;
 
 /// Runs `work` on a thread that may block.
 pub(super) async fn run<T: Send + 'static>(
@@ -186,9 +186,28 @@ async fn catches_up(copy: &LocalCopy, other: &CopyLocation) -> bool {
     false
 }
 
+/// Answers an owner's `request` for damaged blocks. It blocks.
+pub(crate) fn lend(volume: &Volume, request: &PeerRequest) -> PeerResponse {
+    match request {
+        PeerRequest::DamagedBlocks { blocks, .. } => {
+            PeerResponse::Blocks(lend_blocks(volume, blocks))
+        }
+        PeerRequest::SnapshotBlocks {
+            snapshot, blocks, ..
+        } => {
+            let blocks = &blocks[..blocks.len().min(LENT_BLOCKS_MAX)];
+            (volume.lend_snapshot_blocks(*snapshot, blocks)).map_or_else(
+                |error| PeerResponse::Refused(error.to_string()),
+                PeerResponse::Blocks,
+            )
+        }
+        _ => PeerResponse::Blocks(Vec::new()),
+    }
+}
+
 /// Returns what `volume` holds in each of `blocks`, or nothing where it cannot read that. One more empty block
 /// follows if they are from a standby's newest recovery point. It blocks.
-pub(crate) fn lend_blocks(volume: &Volume, blocks: &[u64]) -> Vec<Vec<u8>> {
+fn lend_blocks(volume: &Volume, blocks: &[u64]) -> Vec<Vec<u8>> {
     // A standby's image may lack its newest recovery point.
     let frozen_view =
         match volume.epochs().won == Epoch::UNINITIALIZED && volume.replica().point().is_some() {

@@ -55,7 +55,7 @@ pub(crate) use change_records::keeps_records;
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::{take_lane, take_stream};
 pub(crate) use interrupted::{lend_tail, lend_writes};
-pub(crate) use mending::lend_blocks;
+pub(crate) use mending::lend;
 pub(crate) use missing_writes::lend_image;
 pub(crate) use open_backups::OpenBackup;
 pub(crate) use rebuild::lend_point;

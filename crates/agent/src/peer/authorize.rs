@@ -237,16 +237,16 @@ impl PeerAuthorizer {
                     .then_some(Grant::Point { copy })
                     .ok_or(refusal);
             }
-            PeerRequest::DamagedBlocks { from, ref blocks } => {
+            PeerRequest::DamagedBlocks { from, .. } | PeerRequest::SnapshotBlocks { from, .. } => {
                 let may_read = |record: &DiskRecord| is_owner(peer, from, record);
                 if !may_read(&*self.record(&disk, may_read).await?) {
                     return Err(PeerResponse::Forbidden(
                         "only the disk's owner may ask that".into(),
                     ));
                 }
-                let blocks = blocks.clone();
-                let lend = move || crate::copy::lend_blocks(&copy.volume, &blocks);
-                return Err(PeerResponse::Blocks(tidewater_volume::unblock(lend).await));
+                let request = hello.request.clone();
+                let lend = move || crate::copy::lend(&copy.volume, &request);
+                return Err(tidewater_volume::unblock(lend).await);
             }
             PeerRequest::Backup {
                 from,

@@ -16,7 +16,7 @@ use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
     Attachments, BackupId, ClientAddress, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch,
-    Gaps, HostName, PlainClient, Position, Rivalry, Stamp, Stamps, Ticket, Tickets,
+    Gaps, HostName, PlainClient, Position, Rivalry, SnapshotId, Stamp, Stamps, Ticket, Tickets,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::{Addition, Version};
@@ -210,6 +210,15 @@ pub enum PeerRequest {
     Snapshots {
         /// The owner's copy.
         from: CopyId,
+    },
+    /// An owner wants another copy's version of some blocks that one of its snapshots has lost.
+    SnapshotBlocks {
+        /// The owner's copy.
+        from: CopyId,
+        /// That snapshot.
+        snapshot: SnapshotId,
+        /// The numbers of the blocks, each with its checksum if that is known.
+        blocks: Vec<(u64, Option<u32>)>,
     },
 }
 
@@ -541,6 +550,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | Probe(_)
         | TryDrive { .. }
         | DamagedBlocks { .. }
+        | PeerRequest::SnapshotBlocks { .. }
         | Verdict { .. }
         | PeerRequest::Stamp { .. }
         | InheritStamps { .. }

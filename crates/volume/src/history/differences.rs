@@ -4,7 +4,7 @@
 //! blocks 7 and 9. Block 7 comes from the first and block 9 from the second. A guest that wrote at random has still left
 //! them one after the other in those files, so they are read at the drive's full speed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -16,8 +16,11 @@ use super::appender::padded;
 use super::layer::{HEADS_AT_ONCE, Layer, Saved, sum_of};
 use super::{FrozenView, History, Holder};
 use crate::error::VolumeError;
+use crate::image::Image;
 use crate::storage::{block_on, is_media_error, read_each_block};
-use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, block_count, in_memory, within};
+use crate::units::{
+    BLOCK_BYTES, BlockBitmap, BlockRange, BlockSet, block_count, in_memory, within,
+};
 
 /// Some blocks of an instant.
 #[derive(Clone, Debug)]
@@ -29,6 +32,23 @@ pub struct OldRun {
 }
 
 impl OldRun {
+    /// Returns the blocks in which this has the marks of lost sectors of the disk of `image`.
+    pub(crate) fn lost_in(&self, image: &Image) -> impl Iterator<Item = BlockRange> {
+        image.lost_in(self.blocks.start * BLOCK_BYTES, &self.data)
+    }
+
+    /// Gives `block` the contents `data`, if this has data for it.
+    pub fn replace(&mut self, block: u64, data: &[u8]) {
+        if self.blocks.contains(block) && !self.data.is_empty() {
+            let (mut all, bytes) = (
+                self.data.to_vec(),
+                BlockRange::single(block).to_bytes(u64::MAX),
+            );
+            all[within(&bytes, self.blocks.start * BLOCK_BYTES)].copy_from_slice(data);
+            self.data = all.into();
+        }
+    }
+
     /// Cuts this into parts with at most `bytes_max` of data, or one block.
     pub fn split(self, bytes_max: u64) -> impl Iterator<Item = Self> {
         let Self { blocks: all, data } = self;
@@ -58,6 +78,8 @@ pub struct Differences {
     next_extra: u64,
     done: BlockBitmap,
     has_met_damage: bool,
+    /// The checksums of the damaged blocks among those that were read last.
+    damaged_sums: BTreeMap<u64, u32>,
 }
 
 impl History {
@@ -101,6 +123,7 @@ impl Differences {
             next_extra: 0,
             done,
             has_met_damage: false,
+            damaged_sums: BTreeMap::new(),
         })
     }
 
@@ -114,9 +137,17 @@ impl Differences {
         self.has_met_damage
     }
 
+    /// Returns the blocks that have come as marks among the `runs` that were read last, each with its checksum if that is known.
+    pub fn lost_in(&self, runs: &[OldRun]) -> Vec<(u64, Option<u32>)> {
+        let lost = BlockSet::from_iter(runs.iter().flat_map(|it| it.lost_in(self.view.image())));
+        let blocks = lost.iter().flat_map(BlockRange::numbers);
+        Vec::from_iter(blocks.map(|it| (it, self.damaged_sums.get(&it).copied())))
+    }
+
     /// Reads about `bytes_max` more, of which none may be new. Returns `None` at the end. Nothing may be read after an error.
     pub fn read(&mut self, bytes_max: u64) -> io::Result<Option<Vec<OldRun>>> {
         let blocks_max = (bytes_max / BLOCK_BYTES).max(1);
+        self.damaged_sums.clear();
         let runs = match self.layers.pop_front() {
             Some((weak, rest)) => {
                 let layer = weak.upgrade().ok_or(VolumeError::InstantGivenUp)?;
@@ -171,6 +202,7 @@ impl Differences {
                 let mut data = data.slice(at..at + in_memory(BLOCK_BYTES));
                 if sum_of(&data) != *sum {
                     self.has_met_damage = true;
+                    self.damaged_sums.insert(*block, *sum);
                     data = self.view.image().marks_for(*block)?;
                 }
                 let blocks = BlockRange::single(*block);
@@ -197,6 +229,17 @@ impl Differences {
             data: padded(data.into()),
         });
         Ok((left < blocks_max).then(|| runs.collect()))
+    }
+}
+
+impl FrozenView {
+    /// Returns the whole `block` for a copy that has lost it, unless it lacks the checksum `sum` that a layer there has for it.
+    pub(crate) fn lend(&self, block: u64, sum: Option<u32>) -> Option<Vec<u8>> {
+        (block < block_count(self.size_bytes())).then_some(())?;
+        let data = self.read(BlockRange::single(block).to_bytes(self.size_bytes()));
+        let data = padded(data.ok()?.into());
+        sum.is_none_or(|it| it == sum_of(&data))
+            .then(|| data.into())
     }
 }
 

@@ -3,7 +3,7 @@
 //! Invariant: a snapshot is no better than the image that it shares its blocks with. Suppose that a repair finds a standby's
 //! block 7 to differ from its owner's. Its snapshots may have had the wrong block too, and the repair would save that for good.
 //! So the copy *doubts* them all. It keeps each, since that may be the last, until its owner has sent it anew.
-//! Nobody sends an owner's anew, so an owner reports these as damaged.
+//! Nobody sends an owner's anew, so an owner reports these as damaged. A snapshot that arrives with lost blocks is doubted too.
 
 use std::io;
 use std::path::Path;
@@ -33,6 +33,8 @@ pub(super) struct Doubt {
     renewed: Mutex<Option<Vec<SnapshotId>>>,
     /// How many reasons there have been. The lock is held while the file changes.
     count: Mutex<u64>,
+    /// The doubted snapshots that have just been received, so that their owner has none better.
+    incomplete: Mutex<Vec<SnapshotId>>,
 }
 
 impl Doubt {
@@ -51,6 +53,7 @@ impl Doubt {
         Ok(Self {
             renewed: renewed.into(),
             count: 0.into(),
+            incomplete: Mutex::default(),
         })
     }
 }
@@ -68,12 +71,38 @@ impl History {
         let mut count = self.doubt.count.lock();
         *count += 1;
         *self.doubt.renewed.lock() = Some(Vec::new());
+        self.doubt.incomplete.lock().clear();
         let file = reuse_or_create(&*self.directory, Path::new(DOUBT_FILE))?;
         if file.length()? > 0 {
             file.set_length(0)?;
             file.sync()?;
         }
         self.directory.sync()
+    }
+
+    /// Durably doubts just the snapshot `id`, which is about to be kept with lost blocks. Its reception began at this `count`. It blocks.
+    pub(crate) fn note_incomplete(&self, id: SnapshotId, count: u64) -> io::Result<()> {
+        let present = self.doubt.count.lock();
+        let held = self.holders().into_iter().filter_map(|it| match it {
+            Holder::Snapshot(other) if other != id && !self.doubts(other) => Some(other),
+            _ => None,
+        });
+        let renewed = Vec::from_iter(held);
+        let bytes = Vec::from_iter(renewed.iter().flat_map(|it| it.0.to_le_bytes()));
+        *self.doubt.renewed.lock() = Some(renewed);
+        let file = reuse_or_create(&*self.directory, Path::new(DOUBT_FILE))?;
+        file.set_length(0)?;
+        if self.patience.state.has_newest_format() {
+            file.write_at(&[&bytes], 0)?;
+        }
+        file.sync()?;
+        (self.doubt.incomplete.lock()).extend((*present == count).then_some(id));
+        self.directory.sync()
+    }
+
+    /// Whether the snapshot `id` has been received with lost blocks since the last reason for doubt. This never waits for I/O.
+    pub(crate) fn is_incomplete(&self, id: SnapshotId) -> bool {
+        self.doubt.incomplete.lock().contains(&id)
     }
 
     /// Whether the snapshot `id` is in doubt, if this copy holds it. This never waits for I/O.

@@ -71,6 +71,8 @@ pub struct SnapshotReceiver {
     offer: SnapshotOffer,
     insertion: Insertion,
     doubt_count: u64,
+    /// Whether some blocks have come as marks, or the anchor's have.
+    has_lost_blocks: bool,
     state: AnchorState,
 }
 
@@ -136,15 +138,42 @@ impl Volume {
         self.restore_snapshots()?;
         self.image.history().end_doubt(owner_holds)?;
         let held = self.snapshots().into_iter().map(|it| it.id);
-        Ok(held
-            .filter(|id| !self.image.history().doubts(*id))
+        Ok(held.filter(|id| !self.needs_anew(*id)).collect())
+    }
+
+    fn needs_anew(&self, id: SnapshotId) -> bool {
+        self.image.history().doubts(id) && !self.image.history().is_incomplete(id)
+    }
+
+    /// Returns each of `blocks` of the snapshot `id` for an owner that has [lost it](Differences::lost_in), or nothing where this
+    /// copy cannot vouch for its own. It fails if the snapshots cannot be read now. It blocks.
+    pub fn lend_snapshot_blocks(
+        &self,
+        id: SnapshotId,
+        blocks: &[(u64, Option<u32>)],
+    ) -> io::Result<Vec<Vec<u8>>> {
+        let (view, is_doubted) = (self.open_snapshot(id)?, self.image.history().doubts(id));
+        let lend = |&(block, sum): &(u64, Option<u32>)| {
+            (view.as_ref().filter(|_| sum.is_some() || !is_doubted))?.lend(block, sum)
+        };
+        Ok(blocks
+            .iter()
+            .map(|it| lend(it).unwrap_or_default())
             .collect())
+    }
+
+    /// Notes that this owner has found the snapshot `id` to lack blocks, so that it reports that as damaged. It blocks.
+    pub fn note_damaged_snapshot(&self, id: SnapshotId) -> io::Result<()> {
+        match self.image.history().doubts(id) {
+            true => Ok(()),
+            false => self.image.history().doubt_snapshots(),
+        }
     }
 
     /// Makes room for the snapshots that `will_be_sent`, by releasing those of them that are in doubt. It blocks.
     pub fn release_doubted_snapshots(&self, will_be_sent: &[SnapshotId]) -> io::Result<()> {
         let mut doubted = Vec::from_iter(self.snapshots().iter().map(|it| it.id));
-        doubted.retain(|id| will_be_sent.contains(id) && self.image.history().doubts(*id));
+        doubted.retain(|id| will_be_sent.contains(id) && self.needs_anew(*id));
         match doubted.is_empty() {
             true => Ok(()),
             false => self.release_snapshots(|it| doubted.contains(&it.id)),
@@ -303,6 +332,8 @@ impl SnapshotReceiver {
             offer: offer.clone(),
             insertion: Insertion::begin(anchor.ok_or(VolumeError::StandbyElsewhere)?, size_bytes)?,
             doubt_count,
+            has_lost_blocks: (offer.anchor)
+                .is_some_and(|it| volume.image.history().is_incomplete(it)),
             state,
         })
     }
@@ -329,6 +360,9 @@ impl SnapshotReceiver {
                 && blocks.end <= end
                 && (data.is_empty() || data.len() as u64 == blocks.len_bytes())
         };
+        let image = &self.volume.image;
+        self.has_lost_blocks |=
+            (runs.iter().filter(|it| fits(it))).any(|it| it.lost_in(image).next().is_some());
         match runs.iter().all(fits) {
             true => self.insertion.add(runs),
             false => Err(io::Error::new(
@@ -345,6 +379,7 @@ impl SnapshotReceiver {
             offer,
             insertion,
             doubt_count,
+            has_lost_blocks,
             ..
         } = self;
         if insertion.added.set_bytes() / BLOCK_BYTES != count {
@@ -354,8 +389,13 @@ impl SnapshotReceiver {
             ));
         }
         let id = offer.snapshot.id;
+        if has_lost_blocks {
+            volume.image.history().note_incomplete(id, doubt_count)?;
+        }
         volume.keep_snapshot_by(offer.snapshot, |holder| insertion.finish(holder))?;
-        volume.image.history().note_renewed(id, doubt_count);
+        if !has_lost_blocks {
+            volume.image.history().note_renewed(id, doubt_count);
+        }
         Ok(())
     }
 }

@@ -12,6 +12,7 @@
 //!
 //! The connection stays open, and the owner asks again every few seconds, since a replica may lose a snapshot at any time.
 
+mod lost_blocks;
 mod owner;
 mod replica;
 

@@ -11,9 +11,10 @@ use parking_lot::Mutex;
 use tidewater_mirror::{DriveShare, Mirror, SideCopy};
 use tidewater_ownership::{CopyId, CopyLocation, Mode, SnapshotId};
 use tidewater_volume::{Differences, LaneQueue, OldRun, SnapshotSender, block_count, unblock};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
 
+use super::lost_blocks::Incomplete;
 use super::{QUEUED_STEPS_MAX, Reply, Request, on_thread, step_bytes};
 use crate::context::Backoff;
 use crate::copy::audit::CHECK_LIFETIME;
@@ -298,9 +299,10 @@ impl Session<'_> {
             .await?;
         let shared = Arc::clone(&sender);
         let differences = unblock(move || shared.accept(&state, &received.into_inner())).await?;
+        let id = sender.offer().snapshot.id;
         // An anchor that has been refused once would be refused for ever.
         self.turn.unfinished = Some(sender);
-        self.snapshots.known.lock().failures = None;
+        let failures = self.snapshots.known.lock().failures.take();
 
         let is_urgent = self.copy.unsent_snapshot_bytes(self.mirror.peer()) <= URGENT_BYTES_MAX;
         let outflow = Outflow {
@@ -309,8 +311,15 @@ impl Session<'_> {
             drive_share: Arc::clone(&self.copy.drive_share),
             snapshots: Arc::clone(self.snapshots),
         };
-        let sent = Box::pin(outflow.run(differences, is_urgent));
-        let count = on_thread(&threads::LEND, self.copy.thread_group, sent).await?;
+        let (incomplete, requests) = mpsc::channel(1);
+        let sent = Box::pin(outflow.run(differences, is_urgent, incomplete));
+        let sent = on_thread(&threads::LEND, self.copy.thread_group, sent);
+        let completed = async {
+            let completed = (self.copy).complete_snapshot(id, self.mirror.peer(), requests);
+            // Every try would get this far, so this counts as a failure that has not passed.
+            (completed.await).inspect_err(|_| self.snapshots.known.lock().failures = failures)
+        };
+        let ((), count) = tokio::try_join!(biased; completed, sent)?;
         (self.expect_no_difference()).inspect_err(|_| self.turn.unfinished = None)?;
         exchange.send(&Request::Finish(count)).await
     }
@@ -335,8 +344,13 @@ struct Outflow {
 }
 
 impl Outflow {
-    /// Sends all of `differences`, and returns their count.
-    async fn run(mut self, mut differences: Differences, is_urgent: bool) -> io::Result<u64> {
+    /// Sends all of `differences`, and returns their count. Runs with lost blocks go through `incomplete` first.
+    async fn run(
+        mut self,
+        mut differences: Differences,
+        is_urgent: bool,
+        incomplete: mpsc::Sender<Incomplete>,
+    ) -> io::Result<u64> {
         let (mirror, drive_share) = (Arc::clone(&self.mirror), Arc::clone(&self.drive_share));
         let (queue, mut queued) = mpsc::channel(QUEUED_STEPS_MAX);
         let read = async move {
@@ -352,7 +366,13 @@ impl Outflow {
                 };
                 let runs;
                 (runs, differences) = unblock(step).await;
-                let Some(runs) = runs? else { break };
+                let Some(mut runs) = runs? else { break };
+                let lost = differences.lost_in(&runs);
+                if !lost.is_empty() {
+                    let (reply, replied) = oneshot::channel();
+                    incomplete.send(Incomplete { runs, lost, reply }).await.ok();
+                    runs = replied.await.map_err(io::Error::other)?;
+                }
                 place.send(runs);
             }
             Ok(differences.count())
