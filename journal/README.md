@@ -108,6 +108,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [busy-leader](busy-leader.md) | a leader keeps its lease, and hosts join and get their orders, while it is overloaded |
 | [scale](scale.md) | what gave way on the road to 2,000 hosts, and then to 10,000 |
 | [capacity](capacity.md) | one ledger for each drive, with margins in proportion from 74 MiB to 22 TB |
+| [room-for-snapshots](room-for-snapshots.md) | who gives way on a full drive, and why a snapshot never does |
 | [stale-copies-give-way](stale-copies-give-way.md) | who may delete a stale copy for its space, and which goes first |
 | [thick-disks](thick-disks.md) | thickness is in the record; which imports are thick; NO_HOLE |
 | [emptying-a-drive](emptying-a-drive.md) | a copy changes drives inside its agent, and not by a handoff |

@@ -156,6 +156,11 @@ pub enum VolumeError {
         /// The free space on the file system.
         free_bytes: u64,
     },
+    /// A write would change blocks that a snapshot or a pin needs, and that the drive has no room to save.
+    #[error(
+        "No space left for the old blocks of a snapshot or a common point; delete snapshots, or make other room on its host"
+    )]
+    NoRoomForOldBlocks,
     /// A copy is still in the file that an earlier version imported in place.
     #[error("it is still in {}, and is not served until that file has been copied to the agent's drive: {cause}. \
              The agent tries again. Leave the file alone, and remove the cause. Otherwise promote the disk's standby, \
@@ -249,9 +254,10 @@ impl VolumeError {
             | Self::LockedByAnotherProgram
             | Self::OpenInQemu
             | Self::ImageOfAnotherDisk => io::ErrorKind::ResourceBusy,
-            Self::NoHeadroom { .. } | Self::NoRoomForImage { .. } | Self::HistoryFull => {
-                io::ErrorKind::StorageFull
-            }
+            Self::NoHeadroom { .. }
+            | Self::NoRoomForOldBlocks
+            | Self::NoRoomForImage { .. }
+            | Self::HistoryFull => io::ErrorKind::StorageFull,
             Self::CannotLock { cause, .. }
             | Self::NoOwnImage { cause, .. }
             | Self::OnlyCopyIsOpen(cause) => cause.kind(),

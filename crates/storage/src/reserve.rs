@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, ReentrantMutex};
 
@@ -11,8 +11,8 @@ use super::catch_ups::CrowdedCatchUps;
 use super::failed_tries::{PointKeeper, UnreadableTimes};
 use super::local::{SPARE_BYTES, Spares};
 use super::overwritten::OverwrittenOnDrive;
+use super::room::Sharers;
 use super::{Allocation, Directory, File, Limits, Metadata, is_out_of_space};
-use crate::error::VolumeError;
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
 
 /// The name of the reserve's file, in the directory that is given to [`Reserve::open`].
@@ -55,15 +55,12 @@ pub struct Reserve {
     held_bytes: AtomicU64,
     /// Zero until [`Reserve::set_headroom`] is called.
     headroom_bytes: AtomicU64,
-    /// The free space that the last write which [`expect_room`] refused would have needed.
-    refused_bytes: AtomicU64,
     /// The sum of all live [`Reservation`]s.
     reserved_bytes: AtomicU64,
     /// Empty until [`Reserve::keep_spares`] is first called. Only the holder of `resizing` locks it.
     spares: Mutex<Option<Spares>>,
     is_withheld: AtomicBool,
-    borrowers: Mutex<Vec<Weak<dyn Borrower>>>,
-    room_maker: OnceLock<Box<dyn RoomMaker>>,
+    pub(crate) sharers: Sharers,
     /// This is here because a file system has one reserve, which all of its copies know.
     pub crowded_catch_ups: CrowdedCatchUps,
     /// This is here for the same reason.
@@ -72,18 +69,6 @@ pub struct Reserve {
     pub point_keeper: OnceLock<Box<dyn PointKeeper>>,
     /// The space that is given up before any of the reserve or the headroom.
     pub overwritten: OverwrittenOnDrive,
-}
-
-/// Whoever can have other files on a reserve's file system deleted.
-pub trait RoomMaker: std::fmt::Debug + Send + Sync {
-    /// Asks for room for `bytes`, and blocks for a moment. Returns false if waiting longer is of no use.
-    fn await_room(&self, bytes: u64) -> bool;
-}
-
-/// Something that may use free space only until the guests need it, as a frozen view does.
-pub trait Borrower: Send + Sync {
-    /// Frees what it holds if the file system is about to be full. It blocks.
-    fn give_back_if_short(&self);
 }
 
 /// Part of a [`Reserve`] that is promised to a write which is acknowledged before it reaches the
@@ -143,19 +128,9 @@ impl Reserve {
         self.headroom_bytes.store(bytes, Ordering::Relaxed);
     }
 
-    /// The free space that would have let in the last write which the headroom has kept out.
-    pub fn last_refused_bytes(&self) -> u64 {
-        self.refused_bytes.load(Ordering::Relaxed)
-    }
-
-    /// Says whom [`Reserve::await_room`] asks. Only the first call counts.
-    pub fn set_room_maker(&self, maker: impl RoomMaker + 'static) {
-        self.room_maker.get_or_init(|| Box::new(maker));
-    }
-
-    /// See [`RoomMaker::await_room`].
-    pub fn await_room(&self, bytes: u64) -> bool {
-        self.room_maker.get().is_some_and(|it| it.await_room(bytes))
+    /// The free space on the reserve's file system, if that can be found out. It blocks.
+    pub(crate) fn free_bytes(&self) -> Option<u64> {
+        self.directory.as_ref()?.free_bytes().ok()
     }
 
     /// Whether the reserve has its full size. This never waits.
@@ -201,20 +176,9 @@ impl Reserve {
         spares.refill(count, self.is_withheld())
     }
 
-    /// Has [`Reserve::reclaim`] ask `borrower` for as long as that lives.
-    pub fn add_borrower(&self, borrower: Weak<impl Borrower + 'static>) {
-        let mut borrowers = self.borrowers.lock();
-        borrowers.retain(|old| old.strong_count() > 0);
-        borrowers.push(borrower);
-    }
-
-    /// Gives up overwritten blocks and then frozen views, oldest first, while the file system is about to be full. It blocks.
-    pub fn reclaim(&self) {
-        self.overwritten.give_way_to(0);
-        let borrowers = self.borrowers.lock().clone();
-        for borrower in borrowers.iter().filter_map(Weak::upgrade) {
-            borrower.give_back_if_short();
-        }
+    /// Whether [`Reserve::try_reserve`] can succeed at all on this file system. This never waits.
+    pub fn makes_promises(&self) -> bool {
+        self.wanted_bytes() > 0 && !self.is_withheld()
     }
 
     /// Whether the blocks that the reserve frees may be of no use to this process. This never waits.
@@ -375,24 +339,6 @@ impl Reserve {
         }
         Ok(())
     }
-}
-
-/// Fails unless `bytes` more can be written in `directory`, and leave the headroom free. A copy that is being
-/// made or kept current can wait for space, but the guests of the disks that its host owns cannot.
-pub fn expect_room(directory: &dyn Directory, bytes: u64) -> io::Result<()> {
-    let reserve = directory.reserve();
-    reserve.overwritten.give_way_to(bytes);
-    let free_bytes = directory.free_bytes()?;
-    let needed_bytes = bytes + reserve.headroom_bytes();
-    if free_bytes < needed_bytes {
-        reserve.refused_bytes.store(needed_bytes, Ordering::Relaxed);
-        return Err(VolumeError::NoHeadroom {
-            needed_bytes,
-            free_bytes,
-        }
-        .into());
-    }
-    Ok(())
 }
 
 fn whole_blocks(bytes: u64) -> u64 {

@@ -2,8 +2,11 @@
 one bad sector there. The other disk's host then dies. A bad sector may cost only that sector (P215), so `vm recover` must give the VM's common point (P38, P47).
 
 With `control` the sector is sound."""
-from rigs.bad_sectors import make_unreadable
 from rigs.core_rig import *
+
+# isort: split
+# The first rig makes the namespaces.
+from rigs.bad_sectors import make_unreadable
 
 ash, cedar = Host('ash', size='200M'), Host('cedar', drive=True, size='640M'); start(); before = {}
 for disk in 'root', 'data': tw(f'disk create {disk} --size 16M --host ash --vm web'); guest = ash.connect(disk); before[disk] = fill(guest, 16); guest.shutdown()

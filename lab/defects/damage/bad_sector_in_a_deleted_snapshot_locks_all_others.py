@@ -5,8 +5,11 @@ so none can be read, cloned or reverted to, and the disk cannot be moved or give
 P215 says that a bad sector costs only that sector, and P270 that an export reads as its instant. With `control` no sector goes bad."""
 import glob
 
-from rigs.bad_sectors import make_unreadable
 from rigs.core_rig import *
+
+# isort: split
+# The first rig makes the namespaces.
+from rigs.bad_sectors import make_unreadable
 
 ash, birch = Host('ash', drive=True), Host('birch'); start()
 tw('disk create db --size 16M --host ash'); guest = ash.connect('db'); fill(guest, 16)

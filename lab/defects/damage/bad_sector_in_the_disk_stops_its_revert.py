@@ -5,8 +5,11 @@ The revert never ends, and no guest can use the disk meanwhile. The snapshot's e
 
 P215 says that a bad sector costs only that sector. P275 says that after a revert a disk reads as its snapshot, and P86 that every command ends.
 With `flip` the drive changes one bit instead. With `control` the image stays sound."""
-from rigs.bad_sectors import make_unreadable
 from rigs.core_rig import *
+
+# isort: split
+# The first rig makes the namespaces.
+from rigs.bad_sectors import make_unreadable
 
 AT = 5 * MIB + 8192
 ash = Host('ash', drive=True); start()

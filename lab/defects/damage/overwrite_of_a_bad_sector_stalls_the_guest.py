@@ -3,8 +3,11 @@ All the disk's flushes then wait for 25 s, wherever their writes lie. Afterwards
 
 P215 says that a bad sector costs only that sector, and docs/protection.md that an owner gets a damaged block from any other copy that has it.
 With `control` the same sector goes bad, and the snapshot is taken only after the overwrite."""
-from rigs.bad_sectors import make_unreadable
 from rigs.core_rig import *
+
+# isort: split
+# The first rig makes the namespaces.
+from rigs.bad_sectors import make_unreadable
 
 AT = 5 * MIB + 8192
 ash, birch = Host('ash', drive=True), Host('birch'); start()

@@ -442,26 +442,34 @@ def retired_copy_rots_under_its_snapshots(disk):
 
 
 def host_fills_up(disk):
-    "The owner's or the standby's host. No overwrite may fail, and no snapshot may go without an alert."
+    "The owner's or the standby's host. No snapshot may go. Only a full owner may refuse an overwrite, and only until they are deleted."
     with frail_host(disk) as (host, device, _):
         owns = draw.random() < 0.6
         album = Album(guest := busy(disk, host) if owns else busy(disk, 'ash', f'{host} --sync'))
         guest.reopen = None
         album.take_some()
-        device.fill()
-        with guest.idle():
+
+        def overwrite():
+            "Returns the error that has stopped it, if any."
             try:
                 for first in range(0, SECTORS, 256):
                     guest.ledger.write(guest.link, range(first, first + 256))
-                guest.ledger.flush(guest.link)
-                judge((74, FULL), True, '')
             except Failed as error:
-                judge((74, FULL), False, f'an overwrite fails on a full host: {error}')
-        time.sleep(2)
-        album.check('on a full host', may_be_lost=True)
-        os.remove(f'{device.dir}/filler')
-        for name in list(album.images):
-            album.delete(name)
+                return str(error)
+
+        with guest.idle():
+            device.fill()
+            error = overwrite()
+            judge((74, FULL), not error or owns and 'No space' in error, f'an overwrite fails on a full host: {error}')
+            guest.ledger.flush(guest.link)
+            guest.ledger.check((74, FULL), read_whole(guest.link), 'the disk on a full host')
+            time.sleep(2)
+            album.check('on a full host')
+            judge(FULL, not album.is_reported(), 'a full host has given up a snapshot')
+            for name in list(album.images):
+                album.delete(name)
+            judge((74, FULL), eventually(lambda: not overwrite()), 'an overwrite fails on a full host that has no snapshot')
+            os.remove(f'{device.dir}/filler')
         judge(87, eventually(lambda: not album.is_reported()), 'snapshot_lost outlasts its snapshots')
         judge(152, eventually(lambda: not any(it.stat().st_blocks for it in Path(device.dir).glob('copies/*/layer.*')), 10), 'saved blocks outlast their snapshots')
         album.end()

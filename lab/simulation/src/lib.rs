@@ -48,7 +48,9 @@ mod stream;
 mod vm;
 mod world;
 
-pub use disk::{BadSector, Disk, Fault, SavedDirectory, SavedImage, SilentFault, interleaved};
+pub use disk::{
+    BadSector, Disk, Fault, SavedDirectory, SavedImage, SharedDrive, SilentFault, interleaved,
+};
 pub use drives::{Drives, while_upgrading, with_checksums, with_kept_backups};
 pub use failover::explore_failover;
 pub use host::new_identity;

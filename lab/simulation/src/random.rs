@@ -366,7 +366,7 @@ impl World {
     fn act(&mut self, action: Action, peer: Peer, host: Option<Peer>) {
         let owner = Arc::clone(&self.owner.volume);
         match action {
-            Action::Write => self.write_at_random(),
+            Action::Write => drop(self.write_at_random()),
             Action::Flush => {
                 self.flush();
             }

@@ -109,6 +109,17 @@ fn check_cut(volume: &Arc<Volume>) -> bool {
     point.is_some()
 }
 
+/// Checks that there is a common point, which lacks just `lost` and has all other blocks right.
+fn expect_cut_without(volume: &Arc<Volume>, lost: u64) {
+    let point = group(volume).open(|_| true, u64::MAX).unwrap();
+    let (_, reader) = point.expect("it is kept").readers.pop_first().unwrap();
+    for block in 0..SIZE_BYTES / BLOCK_BYTES {
+        let right = vec![u8::from(block < FILLED_BLOCKS); 4096];
+        let found = reader.read(block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES);
+        assert!(found.ok() == (block != lost).then_some(right), "{block}");
+    }
+}
+
 #[test]
 fn an_owner_shows_its_last_cut_after_writes_and_crashes_and_never_another() {
     seeds(0..1500, || {
@@ -325,7 +336,7 @@ fn an_owner_keeps_its_cut_while_its_drive_fails_reads_for_a_while() {
 }
 
 #[test]
-fn an_old_block_that_stays_unreadable_does_not_stop_a_guest() {
+fn an_old_block_that_stays_unreadable_stops_no_guest_and_costs_the_cut_only_that_block() {
     let (disk, volume) = owner_about_to_save();
     // The time of the failed tries is kept with a reserve, which this gives the copy.
     let volume = kill(&disk, volume)().unwrap();
@@ -333,7 +344,7 @@ fn an_old_block_that_stays_unreadable_does_not_stop_a_guest() {
     disk.set_unreadable_time(Duration::from_millis(20));
     disk.spoil(Path::new("image"), 1, BadSector::Unreadable);
     (volume.write_blocking(&write(BLOCK_BYTES, BLOCK_BYTES, 7))).unwrap();
-    assert!(!check_cut(&volume));
+    expect_cut_without(&volume, 1);
 }
 
 /// Makes one block of each of a standby's files unreadable in turn. `go_on` must then read that block.
@@ -427,12 +438,17 @@ fn a_standby_that_must_keep_what_it_cannot_read_is_opened_without_it() {
 fn a_standby_is_opened_once_a_block_has_stayed_unreadable() {
     with_each_file_unreadable(|disk, volume| {
         disk.set_unreadable_time(Duration::from_millis(20));
+        let is_in_image = disk.sound_blocks(Path::new("image")).is_empty();
         let open = kill(&disk, volume);
         let mut tries = (0..1000).map(|_| {
             std::thread::sleep(Duration::from_millis(5));
             open()
         });
-        assert!(!check_cut(&tries.find_map(Result::ok).unwrap()));
+        let volume = tries.find_map(Result::ok).unwrap();
+        match is_in_image {
+            true => expect_cut_without(&volume, 1),
+            false => assert!(!check_cut(&volume)),
+        }
     });
 }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use tidewater_ownership::CopyId;
 use tidewater_space::Margins;
+use tidewater_volume::Volume;
 use tidewater_volume::storage::is_out_of_space;
 
 use crate::chores;
@@ -140,7 +141,8 @@ fn watch_growth(
     let mut copies = host.copies();
     copies.retain(|copy| Arc::ptr_eq(&copy.drive, drive) && !copy.volume.gate().is_refusing());
     copies.retain(|copy| copy.may_own() || copy.volume.replica().point().is_some());
-    let sizes = (copies.iter()).map(|copy| (copy.id(), copy.volume.image().allocated_bytes()));
+    let size = |volume: &Volume| volume.image().allocated_bytes() + volume.snapshot_bytes();
+    let sizes = (copies.iter()).map(|copy| (copy.id(), size(&copy.volume)));
     let sizes = HashMap::from_iter(sizes);
     if (before.iter()).any(|(copy, bytes)| sizes.get(copy) > Some(bytes)) {
         drive.want_room(&host.context, 0);

@@ -11,10 +11,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 
-use super::layer::{Entry, HEADS_AT_ONCE, Layer, Saved, ZEROES_MAX, sum_of};
+use super::layer::{Entry, HEADS_AT_ONCE, Layer, SLOTS_MAX, Saved, ZEROES_MAX, sum_of};
 use crate::error::VolumeError;
 use crate::image::Image;
-use crate::storage::{Operation, block_on, is_media_error, sync_and_evict, zeroes};
+use crate::storage::{Operation, Reserve, block_on, is_media_error, sync_and_evict, zeroes};
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, block_count, in_memory};
 
 /// A batch is ended at this many entries, which bounds what recovery must read to about 16 MiB.
@@ -58,6 +58,11 @@ impl OldBlocks {
 
     pub(super) fn data_bytes(&self) -> u64 {
         self.0.iter().map(|(_, data)| data.len() as u64).sum()
+    }
+
+    /// Returns about how much space these take in a layer, with their heads.
+    pub(super) fn space_bytes(&self) -> u64 {
+        self.data_bytes() + 2 * BLOCK_BYTES * (self.0.len() as u64).div_ceil(SLOTS_MAX.into())
     }
 }
 
@@ -124,11 +129,7 @@ impl Appender {
         }
         match self.head.is_empty() {
             true => Ok(()),
-            false => self.write(
-                Vec::new(),
-                vec![(self.length / layer.slots, self.head.clone())],
-                false,
-            ),
+            false => self.write(&[], self.unfinished_head().as_slice(), false),
         }
     }
 
@@ -170,7 +171,7 @@ impl Appender {
         }
         if this.length > layer.length() {
             heads.extend(this.unfinished_head());
-            this.write(Vec::new(), heads, false)?;
+            (image.history().reserve).spend(0, || this.write(&[], &heads, false))?;
             layer.file.sync()?;
         }
         this.unpublished_bytes = (layer.file.allocated_bytes()?).saturating_sub(layer.data_bytes());
@@ -215,13 +216,22 @@ impl Appender {
 
     /// Writes `old` as a part of the batch.
     pub(super) fn append(&mut self, old: OldBlocks) -> io::Result<()> {
+        self.append_with(old, None)
+    }
+
+    /// Like [`Appender::append`], but takes from any `reserve` if the drive is full.
+    pub(super) fn append_with(
+        &mut self,
+        old: OldBlocks,
+        reserve: Option<&Reserve>,
+    ) -> io::Result<()> {
         if old.0.is_empty() {
             return Ok(());
         } else if u64::from(self.length) + old.0.len() as u64 > u64::from(u32::MAX / 2) {
             return Err(VolumeError::HistoryFull.into());
         }
         self.unpublished_bytes += old.data_bytes();
-        let is_fresh = self.head.is_empty();
+        let (is_fresh, space_bytes) = (self.head.is_empty(), old.space_bytes());
         let (mut runs, mut heads) = (Vec::<(u64, Vec<Bytes>)>::new(), Vec::new());
         for (saved, data) in old.0 {
             let place = self.layer.place_of(self.length);
@@ -240,14 +250,15 @@ impl Appender {
             }));
         }
         heads.extend(self.unfinished_head());
-        self.write(runs, heads, is_fresh)
+        let write = || self.write(&runs, &heads, is_fresh);
+        reserve.map_or_else(write, |it| it.spend(space_bytes, write))
     }
 
     /// Writes `runs` of blocks at their offsets, and `heads`, which have no earlier entries if they are `fresh`.
     fn write(
         &self,
-        runs: Vec<(u64, Vec<Bytes>)>,
-        heads: Vec<(u32, Vec<Entry>)>,
+        runs: &[(u64, Vec<Bytes>)],
+        heads: &[(u32, Vec<Entry>)],
         are_fresh: bool,
     ) -> io::Result<()> {
         let file = &self.layer.file;
@@ -271,7 +282,7 @@ impl Appender {
                     .map(|at| (at, vec![head.clone()])),
             );
         }
-        writes.extend(runs);
+        writes.extend_from_slice(runs);
         let all = stream::iter(&writes)
             .map(submit)
             .buffered(HEADS_AT_ONCE as usize);
@@ -285,7 +296,7 @@ impl Appender {
             }
         }
         let mut results = results.into_iter();
-        for _ in &heads {
+        for _ in heads {
             match (results.next(), results.next()) {
                 (Some(Ok(())), Some(Err(error))) | (Some(Err(error)), Some(Ok(())))
                     if is_media_error(&error) =>

@@ -73,6 +73,8 @@ pub(super) struct Chain {
     spare: Option<Link>,
     /// The layer that is being received, and the number in its name. No list names it.
     incoming: Option<(Weak<Layer>, u16)>,
+    /// Whether that has had to give its space back.
+    is_incoming_empty: bool,
     /// It writes the newest layer. After an error there is none.
     pub appender: Option<Appender>,
     /// The layers that a crash has left open, apart from the newest.
@@ -147,6 +149,7 @@ impl Chain {
             links: Vec::new(),
             spare: None,
             incoming: None,
+            is_incoming_empty: false,
             appender: None,
             unrecovered: Vec::new(),
             file: LazySlot::Absent,
@@ -378,6 +381,7 @@ impl Chain {
         }
         let Link { layer, name, .. } = self.create(size_bytes)?;
         self.incoming = Some((Arc::downgrade(&layer), name));
+        self.is_incoming_empty = false;
         self.store_if_changed().map(|()| layer)
     }
 
@@ -392,8 +396,22 @@ impl Chain {
         }
     }
 
-    /// Frees the space of the incoming layer at once. The view of its anchor must have been failed, so that it never counts.
-    pub(super) fn empty_incoming(&self) {
+    /// Whether a layer is being received, and has not been emptied.
+    pub(super) fn has_incoming(&self) -> bool {
+        !self.is_incoming_empty && (self.incoming.iter()).any(|(it, _)| it.strong_count() > 0)
+    }
+
+    /// Fails once the incoming layer has been emptied.
+    pub(super) fn check_incoming(&self) -> io::Result<()> {
+        match self.is_incoming_empty {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Frees the space of the incoming layer at once, so that it never counts.
+    pub(super) fn empty_incoming(&mut self) {
+        self.is_incoming_empty = true;
         if let Some(layer) = self.incoming.as_ref().and_then(|(it, _)| it.upgrade()) {
             layer.file.set_length(0).ok();
         }
@@ -408,6 +426,7 @@ impl Chain {
         before: Option<Appender>,
     ) -> io::Result<u32> {
         let index = self.position(anchor).ok_or(VolumeError::InstantGivenUp)?;
+        self.check_incoming()?;
         let (_, name) = self.incoming.take().ok_or(VolumeError::InstantGivenUp)?;
         before.into_iter().for_each(|mut it| it.publish());
         let (layer, holders, serial) = (Arc::clone(layer), Vec::new(), layer.serial);
@@ -447,6 +466,11 @@ impl Chain {
         let has_pin = self.holders().any(|it| matches!(it, Holder::Pin(_)));
         let has_snapshot = self.holders().any(Holder::is_snapshot);
         (has_pin.then_some("its VM's common point")).or(has_snapshot.then_some("a snapshot"))
+    }
+
+    /// Whether it may keep anything that cannot be taken again.
+    pub(super) fn has_stake(&self) -> bool {
+        self.is_unread || self.holders().any(Holder::is_precious)
     }
 
     pub(super) fn position(&self, serial: u32) -> Option<usize> {

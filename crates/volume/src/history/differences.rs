@@ -80,6 +80,8 @@ pub struct Differences {
     has_met_damage: bool,
     /// The checksums of the damaged blocks among those that were read last.
     damaged_sums: BTreeMap<u64, u32>,
+    /// See [`History::punch_count`].
+    punch_count: u64,
 }
 
 impl History {
@@ -114,6 +116,7 @@ impl Differences {
         extra: Arc<BlockBitmap>,
         done: BlockBitmap,
     ) -> io::Result<Self> {
+        let punch_count = view.image().history().punch_count();
         let layers = view.image().history().layers_between(holder, anchor)?;
         let whole = |layer| (Arc::downgrade(layer), 0..Layer::length(layer));
         Ok(Self {
@@ -124,6 +127,7 @@ impl Differences {
             done,
             has_met_damage: false,
             damaged_sums: BTreeMap::new(),
+            punch_count,
         })
     }
 
@@ -201,6 +205,10 @@ impl Differences {
             for ((block, sum), at) in all.iter().zip((0..).step_by(in_memory(BLOCK_BYTES))) {
                 let mut data = data.slice(at..at + in_memory(BLOCK_BYTES));
                 if sum_of(&data) != *sum {
+                    // A merge may have moved the block to a layer that has been read already.
+                    if self.view.image().history().punch_count() != self.punch_count {
+                        return Err(VolumeError::InstantGivenUp.into());
+                    }
                     self.has_met_damage = true;
                     self.damaged_sums.insert(*block, *sum);
                     data = self.view.image().marks_for(*block)?;

@@ -158,7 +158,10 @@ impl History {
         may_be_lost: bool,
     ) -> io::Result<Vec<Bytes>> {
         let read_again = |piece: &ByteRange| {
-            let (mut data, unreadable) = image.read_around_bad_sectors(piece.clone())?;
+            let (mut data, unreadable) = match image.read_around_bad_sectors(piece.clone()) {
+                Err(error) if may_be_lost && is_media_error(&error) => read_singly(image, piece)?,
+                read => read?,
+            };
             for block in unreadable {
                 let bytes = BlockRange::single(block).to_bytes(piece.end);
                 let offset = bytes.start;
@@ -167,7 +170,7 @@ impl History {
                     None if may_be_lost => {
                         tracing::error!(
                             offset,
-                            "a snapshot has lost a block that its drive cannot read"
+                            "a snapshot or a common point has lost a block that its drive cannot read"
                         );
                         if let Err(error) = self.doubt_snapshots() {
                             tracing::warn!(%error, "the snapshot may not be replaced after a restart");
@@ -186,6 +189,19 @@ impl History {
             result => result,
         }
     }
+}
+
+/// Like [`Image::read_around_bad_sectors`], but takes any number of unreadable blocks in a row for bad sectors.
+fn read_singly(image: &Image, piece: &ByteRange) -> io::Result<(Vec<u8>, Vec<u64>)> {
+    let (mut data, mut unreadable) = (vec![0; in_memory(piece.end - piece.start)], Vec::new());
+    for block in BlockRange::covering(piece.clone()).numbers() {
+        let bytes = BlockRange::single(block).to_bytes(piece.end);
+        match image.read_shared(bytes.clone()) {
+            Err(error) if is_media_error(&error) => unreadable.push(block),
+            read => data[within(&bytes, piece.start)].copy_from_slice(&read?),
+        }
+    }
+    Ok((data, unreadable))
 }
 
 /// Returns what one of `writes` has for the block at `bytes`, if that is what the image's checksum says it should have now.

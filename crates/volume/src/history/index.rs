@@ -13,7 +13,7 @@ use crc_fast::crc32_iscsi as crc;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::layer::{HEADS_AT_ONCE, Layer, Saved, sum_of};
-use crate::storage::{Directory, File, Mismatch, block_on};
+use crate::storage::{Directory, File, Mismatch, block_on, expect_room, is_out_of_space};
 use crate::units::{
     BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, block_count, in_memory, overlap, within,
 };
@@ -140,14 +140,26 @@ impl Index {
             let fields = [place.serial, place.number, place.sum, place.check(*block)];
             fields.into_iter().for_each(|it| bytes.put_u32_le(it));
         }
-        if !runs.is_empty() && self.table.is_none() {
-            self.table = Some(super::nameless_file(&*self.directory)?);
-        }
-        if let Some(table) = &self.table {
-            (runs.iter()).try_for_each(|(offset, bytes)| table.write_at(&[bytes], *offset))?;
+        match self.store(&runs) {
+            // A full drive must not keep a snapshot from being read.
+            Err(error) if is_out_of_space(&error) => self.places.extend(new),
+            stored => stored?,
         }
         (new.keys()).for_each(|block| self.present.set(BlockRange::single(*block)));
         Ok(())
+    }
+
+    fn store(&mut self, runs: &[(u64, Vec<u8>)]) -> io::Result<()> {
+        if runs.is_empty() {
+            return Ok(());
+        }
+        expect_room(&*self.directory, runs.len() as u64 * BLOCK_BYTES)?;
+        let table = match self.table.take() {
+            Some(table) => table,
+            None => super::nameless_file(&*self.directory)?,
+        };
+        let table = self.table.insert(table);
+        (runs.iter()).try_for_each(|(offset, bytes)| table.write_at(&[bytes], *offset))
     }
 
     /// Returns the places of `blocks`, which must be present.

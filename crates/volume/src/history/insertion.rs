@@ -74,7 +74,8 @@ impl Insertion {
         image.sync()?;
 
         // Nothing else writes to a layer that is not the newest, or takes one out of the chain's middle.
-        let _merging = history.merging.lock();
+        let mut merging = history.merging.lock();
+        merging.interrupt();
         let before = history.change(image, |chain| {
             let index = chain.position(serial).ok_or(VolumeError::InstantGivenUp)?;
             // The stored list may still call that layer open.
@@ -110,6 +111,7 @@ fn append(
         return Err(VolumeError::Closed.into());
     }
     anchor.check().map_err(io::Error::other)?;
+    chain.check_incoming()?;
     appender.append(old)?;
     drop(chain);
     if appender.batch_entries() >= entries_max {

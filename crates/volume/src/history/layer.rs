@@ -6,7 +6,7 @@
 //! entry:   block: 40 bits | count: 22 bits | has data: 1 bit | begins a batch: 1 bit | crc of the data: u32 | crc: u32
 //! ```
 //!
-//! Invariant: an entry that counts never changes. Suppose that a guest overwrites block 7 and fills a hole at block 9. Entry 0
+//! Invariant: an entry that counts never changes, nor does its data before a [merge](super::merging) has hidden it. Suppose that a guest overwrites block 7 and fills a hole at block 9. Entry 0
 //! then names block 7, whose old data is the segment's first block. Entry 1 says that block 9 was zeroes, and its place stays
 //! a hole. The next batch writes the head again with more entries, and a torn write of that leaves the first two as they were.
 //!
@@ -119,6 +119,12 @@ impl Layer {
     pub(super) fn publish(&self, length: u32, more_bytes: u64) {
         self.data_bytes.fetch_add(more_bytes, Ordering::Relaxed);
         self.length.store(length, Ordering::Release);
+    }
+
+    /// Follows the punching of entries that an earlier layer hides.
+    pub(super) fn note_punched(&self) -> io::Result<()> {
+        (self.data_bytes).fetch_min(self.file.allocated_bytes()?, Ordering::Relaxed);
+        Ok(())
     }
 
     pub(super) fn segment_bytes(&self) -> u64 {

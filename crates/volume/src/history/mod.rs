@@ -17,6 +17,7 @@ mod appender;
 mod chain;
 mod differences;
 mod doubt;
+mod giving_way;
 mod index;
 mod insertion;
 mod layer;
@@ -30,7 +31,7 @@ mod view;
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -53,7 +54,7 @@ pub use self::view::{FrozenView, Terms};
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::patience::Patience;
-use crate::storage::{Directory, File, Stake, expect_room, is_corrupt};
+use crate::storage::{Directory, File, Reserve, Stake, expect_room, is_corrupt};
 use crate::units::{BLOCK_BYTES, BlockBitmap};
 
 /// What keeps an instant in a copy's chain across restarts.
@@ -66,6 +67,9 @@ pub(crate) enum Holder {
     /// A snapshot. It cannot be taken again, so a write waits for it as for a pin.
     Snapshot(SnapshotId),
 }
+
+/// A chain has places for this many layers beside the most snapshots, pins and backups.
+const UNHELD_LAYERS_MAX: usize = 24;
 
 /// Each of these has the notes of all the copy's snapshots.
 pub(crate) const SNAPSHOT_FILES: [&str; 2] = ["snapshots.0", "snapshots.1"];
@@ -85,8 +89,15 @@ impl Holder {
 pub(crate) struct History {
     directory: Arc<dyn Directory>,
     patience: Patience,
-    /// Held during a merge. It is taken before `chain`.
-    merging: Mutex<()>,
+    reserve: Arc<Reserve>,
+    /// Held during a step of a guest's trim, so that what has been saved and not yet freed does not add up.
+    pub trimming: tokio::sync::Mutex<()>,
+    /// Held during a step of a merge. It is taken before `chain`.
+    merging: Mutex<merging::Merging>,
+    /// Whoever is taking a snapshot holds a clone of this.
+    taking: Arc<()>,
+    /// See [`History::punch_count`].
+    punches: AtomicU64,
     chain: Mutex<Chain>,
     /// This lock is never held over I/O.
     shown: Mutex<Shown>,
@@ -105,6 +116,8 @@ struct Shown {
     /// The blocks in the newest layer.
     saved: Option<Arc<BlockBitmap>>,
     is_ready: bool,
+    has_incoming: bool,
+    has_stake: bool,
     views: Vec<Weak<FrozenView>>,
 }
 
@@ -137,8 +150,12 @@ impl History {
         let history = Self {
             directory: Arc::clone(&patience.directory),
             doubt: doubt::Doubt::load(&*patience.directory)?,
+            reserve: patience.directory.reserve(),
             patience,
+            trimming: tokio::sync::Mutex::default(),
             merging: Mutex::default(),
+            taking: Arc::default(),
+            punches: 0.into(),
             chain: chain.into(),
             shown: Mutex::default(),
             is_active: false.into(),
@@ -146,6 +163,16 @@ impl History {
         };
         history.show(&history.chain.lock());
         Ok(history)
+    }
+
+    /// Has the history of `image` give way to others on its drive.
+    pub(crate) fn join_drive(image: &Arc<Image>) {
+        image.history().reserve.add_borrower(Arc::downgrade(image));
+    }
+
+    /// Returns the reserve of the drive that the history is on.
+    pub(crate) fn reserve(&self) -> &Arc<Reserve> {
+        &self.reserve
     }
 
     /// Whether a write may have to be shown to [`History::preserve`].
@@ -159,8 +186,13 @@ impl History {
     }
 
     fn show(&self, chain: &Chain) {
+        if let Some(mut merging) = self.merging.try_lock() {
+            merging.follow(chain);
+        }
         let shown = &mut *self.shown.lock();
         shown.links.clone_from(&chain.links);
+        shown.has_incoming = chain.has_incoming();
+        shown.has_stake = chain.has_stake();
         shown.saved = chain.appender.as_ref().map(|it| Arc::clone(&it.saved));
         // A copy that is opened anew would know nothing of what a late write saves here.
         shown.is_ready = chain.is_ready() && (!chain.is_closed() || chain.links.is_empty());
@@ -200,6 +232,17 @@ impl History {
     pub(crate) fn holders(&self) -> Vec<Holder> {
         let shown = self.shown.lock();
         (shown.links.iter().flat_map(|it| &it.holders).copied()).collect()
+    }
+
+    /// Whether the chain may keep a snapshot or a pin, or is about to. This never waits for I/O.
+    pub(crate) fn has_stake(&self) -> bool {
+        // A snapshot is shown before its taker lets go.
+        self.is_active() && (Arc::strong_count(&self.taking) > 1 || self.shown.lock().has_stake)
+    }
+
+    /// Has [`History::has_stake`] hold until the result is dropped.
+    pub(crate) fn expect_snapshot(&self) -> Arc<()> {
+        Arc::clone(&self.taking)
     }
 
     /// Returns the layers from the oldest snapshot's on. This never waits for I/O.
@@ -406,11 +449,11 @@ impl History {
         Ok(())
     }
 
-    /// Merges at once if so many layers wait for that, that no snapshot could be opened. It blocks.
+    /// Merges at once if so many layers wait for that, that the chain may soon have no place for another. It blocks.
     pub(crate) fn merge_if_crowded(&self, image: &Image) {
         let is_unheld = |it: &&Link| it.holders.is_empty();
         let count = self.shown.lock().links.iter().filter(is_unheld).count();
-        if count >= view::READ_LAYERS_MAX
+        if count >= UNHELD_LAYERS_MAX
             && let Err(error) = self.keep_up(image)
         {
             tracing::debug!(%error, "cannot free the layers that nobody wants");

@@ -1,19 +1,21 @@
 //! Saves what a batch of writes is about to change, and decides who gives way if that fails.
 //!
-//! Invariant: a guest's write never fails for the sake of an earlier instant, unless its drive would refuse the write too.
+//! Invariant: no write is made at the cost of a snapshot or a pin for which there is no room.
 //!
 //! | trouble | a view or a backup | a pin or a snapshot |
 //! | --- | --- | --- |
-//! | no room | is given up | is given up next, the oldest first |
+//! | no room | [gives way](crate::storage::Rank) | stays, and the write fails, unless it has been promised the reserve |
 //! | a damaged layer | is given up | is given up |
 //! | an old block that cannot be read, or a write that is refused | is given up, unless a pin needs the same | stays, while the write fails on a standby, and waits on an owner |
 //!
 //! [`Patience`](crate::patience::Patience) says when an unreadable block has become damage, and for how long an owner waits.
-//! Such a block then costs a pin its instant, and a snapshot [only that block](super::doubt).
+//! Such a block then costs a pin or a snapshot [only that block](super::doubt).
 
 use std::io;
 use std::path::Path;
 use std::time::{Duration, Instant};
+
+use parking_lot::MutexGuard;
 
 use super::appender::OldBlocks;
 use super::chain::Chain;
@@ -22,13 +24,16 @@ use super::unsaved::{Needs, STEP_BYTES};
 use super::view::{Opener, TRIMMED};
 use super::{FrozenView, History, Holder};
 use crate::error::VolumeError;
-use crate::image::Image;
-use crate::storage::{Stake, expect_room, is_corrupt, is_out_of_space};
+use crate::image::{Image, Room};
+use crate::storage::{Rank, Stake, expect_room, is_corrupt, is_media_error, is_out_of_space};
 use crate::units::{BLOCK_BYTES, ByteRange};
 use crate::write_op::WriteOp;
 
 /// How long an owner waits between its tries to save an old block. The value is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// An owner waits for one of this many shares of the usual time before it gives up an old block, if its drive reads those
+/// around that. All of its guest's flushes wait meanwhile. The value is a judgement.
+const BAD_SECTOR_SHARES: u32 = 3;
 /// A scratch file, which exists only during [`History::check_drive`].
 const PROBE_FILE: &str = "history.probe";
 
@@ -42,6 +47,16 @@ enum OldBlockState {
     MayBeLost,
 }
 
+/// How the next try to save one batch is made.
+struct Attempt {
+    room: Room,
+    old_blocks: OldBlockState,
+    /// What the last try was about to save.
+    bytes: u64,
+    /// Whether nothing on the drive is left to give way.
+    is_last_resort: bool,
+}
+
 impl History {
     /// Whether [`History::preserve`] has anything to do for `writes`. This never waits for I/O.
     pub(crate) fn is_touched_by(&self, writes: &[WriteOp]) -> bool {
@@ -50,7 +65,11 @@ impl History {
                 || self.is_chain_touched_by(writes))
     }
 
-    fn is_chain_touched_by(&self, writes: &[WriteOp]) -> bool {
+    /// Whether the chain may need room for `writes`. This never waits for I/O.
+    pub(crate) fn is_chain_touched_by(&self, writes: &[WriteOp]) -> bool {
+        if !self.is_active() {
+            return false;
+        }
         let shown = self.shown.lock();
         let (is_ready, saved) = (shown.is_ready, shown.saved.clone());
         drop(shown);
@@ -65,27 +84,51 @@ impl History {
     }
 
     /// Saves what `writes` are about to change in `image`. They must not be made after an error. It blocks.
-    pub(crate) fn preserve(&self, image: &Image, writes: &[WriteOp]) -> io::Result<()> {
-        self.preserve_for(image, writes, &ReadAhead::default(), |_| true)
+    pub(crate) fn preserve(&self, image: &Image, writes: &[WriteOp], room: Room) -> io::Result<()> {
+        self.preserve_for(image, writes, room, &ReadAhead::default(), |_| true)
     }
 
     /// Does the chain's part of that for `writes` which will come later. Earlier ones may be under way. It blocks.
-    pub(crate) fn preserve_early(&self, image: &Image, writes: &[WriteOp]) -> io::Result<()> {
+    pub(crate) fn preserve_early(
+        &self,
+        image: &Image,
+        writes: &[WriteOp],
+        room: Room,
+    ) -> io::Result<()> {
         let ahead = self.read_ahead(image, writes);
-        self.preserve_for(image, writes, &ahead, |view| view.serial().is_some())
+        self.preserve_for(image, writes, room, &ahead, |view| view.serial().is_some())
+    }
+
+    /// Whether the chain lacks anything that `trim` would change. It blocks, but waits for no save.
+    pub(crate) fn lacks_data_of(&self, image: &Image, trim: &WriteOp) -> io::Result<bool> {
+        let shown = self.shown.lock();
+        let (is_ready, saved) = (shown.is_ready, shown.saved.clone());
+        drop(shown);
+        let Some(saved) = saved.filter(|_| is_ready) else {
+            return Ok(!is_ready);
+        };
+        let needs = Needs {
+            saved: &saved,
+            kept: None,
+        };
+        let unsaved = needs.touched_by(std::iter::once(trim));
+        let mut data =
+            (unsaved.iter()).flat_map(|it| image.data_in(it.to_bytes(image.size_bytes())));
+        Ok(data.next().transpose()?.is_some())
     }
 
     fn preserve_for(
         &self,
         image: &Image,
         writes: &[WriteOp],
+        room: Room,
         ahead: &ReadAhead,
         is_due: impl Fn(&FrozenView) -> bool,
     ) -> io::Result<()> {
         let is_chain_touched = self.is_chain_touched_by(writes);
         if is_chain_touched {
-            let chain = &mut *self.chain.lock();
-            let saved = self.save_or_give_way(chain, image, writes, ahead);
+            let chain = &mut self.chain.lock();
+            let saved = self.save_or_give_way(chain, image, writes, room, ahead);
             self.show(chain);
             saved?;
         }
@@ -99,17 +142,26 @@ impl History {
     }
 
     /// Saves a first part of `bytes`, which a guest is about to trim, and returns the rest. Once the trim is staged, every
-    /// later write and flush would wait for all of it. From `deadline` on, an owner's views are given up instead. It blocks.
+    /// later write and flush would wait for all of it. From `deadline` on, an owner's views are given up instead. The part is
+    /// small if the drive `is_short` of space. It blocks.
     pub(crate) fn preserve_ahead_of_trim(
         &self,
         image: &Image,
         bytes: ByteRange,
         deadline: Instant,
+        is_short: bool,
     ) -> io::Result<ByteRange> {
         let Some(data) = image.data_in(bytes.clone()).next().transpose()? else {
             return Ok(bytes.end..bytes.end);
         };
-        let end = bytes.end.min(data.start + STEP_BYTES);
+        let step_bytes = if is_short {
+            self.short_step_bytes()
+        } else {
+            STEP_BYTES
+        };
+        let end = bytes
+            .end
+            .min(data.start - data.start % BLOCK_BYTES + step_bytes);
         let trim = [WriteOp::zero(data.start..end)];
         for view in self.views().iter().filter(|_| Instant::now() >= deadline) {
             let is_touched = view.is_touched_by(&trim)
@@ -119,7 +171,7 @@ impl History {
             }
         }
         // A stream's view must not hold the guest up at all.
-        self.preserve_for(image, &trim, &ReadAhead::default(), |view| {
+        self.preserve_for(image, &trim, Room::Spare, &ReadAhead::default(), |view| {
             view.opener() != Opener::Stream
         })?;
         Ok(end..bytes.end)
@@ -137,32 +189,38 @@ impl History {
 
     fn save_or_give_way(
         &self,
-        chain: &mut Chain,
+        chain: &mut MutexGuard<Chain>,
         image: &Image,
         writes: &[WriteOp],
+        room: Room,
         ahead: &ReadAhead,
     ) -> io::Result<()> {
-        if chain.is_closed() {
-            return Err(VolumeError::Closed.into());
-        }
-        let (is_owner, mut has_failed) = (self.patience.is_owner(), false);
-        let mut old_blocks = OldBlockState::Sound;
-        while let Err(error) = self.save(chain, image, writes, ahead, &mut old_blocks) {
-            if is_out_of_space(&error) && (chain.is_unread || !chain.links.is_empty()) {
-                self.give_room(chain, &error);
+        let (is_owner, mut failed_at) = (self.patience.is_owner(), None::<Instant>);
+        let mut attempt = Attempt {
+            room,
+            old_blocks: OldBlockState::Sound,
+            bytes: 0,
+            is_last_resort: false,
+        };
+        while let Err(error) = self.save(chain, image, writes, ahead, &mut attempt) {
+            if chain.is_closed() {
+                return Err(error);
+            } else if is_out_of_space(&error) {
+                self.find_room(chain, &mut attempt, error)?;
                 continue;
             }
-            let spares_snapshots =
-                old_blocks == OldBlockState::Unreadable && chain.holders().any(Holder::is_snapshot);
-            let judged = match spares_snapshots {
-                true => {
-                    (self.give_up_block(chain, image, error)).map(|()| OldBlockState::MayBeLost)
-                }
+            let spares_instants =
+                attempt.old_blocks == OldBlockState::Unreadable && chain.stake().is_some();
+            let has_failed = failed_at.is_some();
+            let waited = failed_at.get_or_insert_with(Instant::now).elapsed();
+            let judged = match spares_instants {
+                true => (self.give_up_block(chain, image, error, waited))
+                    .map(|()| OldBlockState::MayBeLost),
                 false => (self.discard_or_fail(chain, error)).map(|()| OldBlockState::Sound),
             };
             let error = match judged {
                 Ok(OldBlockState::MayBeLost) => {
-                    old_blocks = OldBlockState::MayBeLost;
+                    attempt.old_blocks = OldBlockState::MayBeLost;
                     continue;
                 }
                 Ok(_) => break,
@@ -171,60 +229,84 @@ impl History {
             self.show(chain);
             if !is_owner {
                 return Err(error);
-            } else if has_failed && !spares_snapshots && self.patience.has_run_out() {
+            } else if has_failed && !spares_instants && self.patience.has_run_out() {
                 self.discard(chain, &error)?;
                 break;
-            } else if std::mem::replace(&mut has_failed, true) {
+            } else if has_failed {
                 let stake = chain.stake().unwrap_or("an earlier instant");
                 tracing::warn!(%error, "a write waits, because an old block cannot be saved for {stake}");
-                std::thread::sleep(RETRY_INTERVAL);
+                MutexGuard::unlocked(chain, || std::thread::sleep(RETRY_INTERVAL));
             }
             // It would not help the guest to give anything up on a drive that refuses all writes.
             self.check_drive()?;
         }
-        if is_owner || old_blocks == OldBlockState::MayBeLost {
+        if is_owner || attempt.old_blocks == OldBlockState::MayBeLost {
             self.patience.reset();
         }
         Ok(())
     }
 
-    /// Follows the `error` of an old block that a snapshot needs. Unless that may pass, it gives up every other instant.
-    fn give_up_block(&self, chain: &mut Chain, image: &Image, error: io::Error) -> io::Result<()> {
-        // An owner mends such a block from another copy within seconds. A replica is sent its snapshots again.
+    /// Follows the `error` of an old block that a snapshot or a pin needs, and for which the write has `waited`. Unless that may
+    /// pass, it gives up every other instant.
+    fn give_up_block(
+        &self,
+        chain: &mut Chain,
+        image: &Image,
+        error: io::Error,
+        waited: Duration,
+    ) -> io::Result<()> {
+        // A replica is sent its snapshots again.
         let is_rotten = image
             .checksums()
             .is_some_and(|it| !it.damaged_blocks().is_empty());
+        let (is_owner, time) = (
+            self.patience.is_owner(),
+            self.directory.limits().unreadable_time,
+        );
         let error = match chain.holders().any(|it| matches!(it, Holder::Pin(_))) {
+            _ if is_owner && waited >= time / BAD_SECTOR_SHARES => error,
             true => self.patience.judge_for(Stake::CommonPoint, error),
-            false if is_rotten && !self.patience.is_owner() => error,
+            false if is_rotten && !is_owner => error,
             false => self.patience.judge(error),
         };
-        if !is_corrupt(&error) {
+        // A long stretch of bad sectors looks like a drive that answers nothing.
+        let is_stretch = is_owner && is_media_error(&error) && waited >= time;
+        if is_stretch {
+            self.check_drive()?;
+        } else if !is_corrupt(&error) {
             return Err(error);
         }
         let mut others = chain.links.clone();
-        others.retain(|link| !link.holders.iter().any(|it| it.is_snapshot()));
+        others.retain(|link| !link.holders.iter().any(|it| it.is_precious()));
         self.fail_views(&others, &error.to_string());
-        chain.release(|holder| !holder.is_snapshot());
+        chain.release(|holder| !holder.is_precious());
         Ok(())
     }
 
-    /// Gives up the views and the backups in the chain, or if there are none, its oldest instant.
-    fn give_room(&self, chain: &mut Chain, error: &io::Error) {
-        let mut views = self.views();
-        views.retain(|view| view.serial().is_some());
-        let why = VolumeError::FrozenViewWithoutRoom.to_string();
-        views.iter().for_each(|view| view.fail(&why));
-        chain.empty_incoming();
-        if !views.is_empty() || chain.holders().any(|it| !it.is_precious()) {
-            tracing::warn!(%error, "cannot keep a frozen view, so its reader is disconnected");
-            return chain.release(|holder| !holder.is_precious());
-        }
-        let stake = chain.stake().unwrap_or("its earlier instants");
-        tracing::error!(%error, "a copy has no space to keep {stake}");
-        match chain.links.len() {
-            0 | 1 => drop(chain.drop_all()),
-            _ => drop(chain.drop_oldest(1)),
+    /// Follows the `error` of a try that has found no room. Fails unless there should be another.
+    fn find_room(
+        &self,
+        chain: &mut MutexGuard<Chain>,
+        attempt: &mut Attempt,
+        error: io::Error,
+    ) -> io::Result<()> {
+        let rank = match chain.has_stake() {
+            true => Rank::Lasting,
+            false => Rank::Backup,
+        };
+        self.show(chain);
+        let free = || self.reserve.free_cheapest(attempt.bytes, rank);
+        if MutexGuard::unlocked(chain, free) {
+            Ok(())
+        } else if chain.is_closed() || (chain.links.is_empty() && !chain.is_unread) {
+            Err(error)
+        } else if !chain.has_stake() {
+            chain.empty_incoming();
+            self.discard(chain, &VolumeError::FrozenViewWithoutRoom.into())
+        } else if std::mem::replace(&mut attempt.is_last_resort, true) {
+            Err(error)
+        } else {
+            Ok(())
         }
     }
 
@@ -248,11 +330,14 @@ impl History {
         image: &Image,
         writes: &[WriteOp],
         ahead: &ReadAhead,
-        old_blocks: &mut OldBlockState,
+        attempt: &mut Attempt,
     ) -> io::Result<()> {
-        let may_be_lost = *old_blocks == OldBlockState::MayBeLost;
+        if chain.is_closed() {
+            return Err(VolumeError::Closed.into());
+        }
+        let may_be_lost = attempt.old_blocks == OldBlockState::MayBeLost;
         if !may_be_lost {
-            *old_blocks = OldBlockState::Sound;
+            attempt.old_blocks = OldBlockState::Sound;
         }
         self.prune(chain);
         // The dropped layers free their space only once nothing shows them.
@@ -280,8 +365,9 @@ impl History {
             let found = ahead.complete(&saved, pieces, |rest| {
                 self.read_old_blocks(image, rest, writes, may_be_lost)
             });
-            if found.as_ref().is_err_and(is_corrupt) && !may_be_lost {
-                *old_blocks = OldBlockState::Unreadable;
+            let is_unreadable = |error: &io::Error| is_corrupt(error) || is_media_error(error);
+            if found.as_ref().is_err_and(is_unreadable) && !may_be_lost {
+                attempt.old_blocks = OldBlockState::Unreadable;
             }
             for (piece, data) in pieces.iter().zip(found?) {
                 old.add(piece.start / BLOCK_BYTES, &data);
@@ -291,17 +377,22 @@ impl History {
             if !chain.links.iter().any(|it| self.is_wanted(it)) {
                 return Ok(());
             }
-            self.await_room(chain, old.data_bytes())?;
+            attempt.bytes = old.space_bytes();
+            let reserve = chain.stake().map(|_| &*self.reserve);
+            self.expect_room_for(attempt, reserve.is_some())?;
             is_torn = true;
-            appender.append(old)?;
+            appender.append_with(old, reserve)?;
             if appender.has_full_batch() {
                 chain.commit(&mut appender)?;
-                (batch_bytes, is_torn) = (0, false);
+                batch_bytes = 0;
             }
+            is_torn = false;
             Ok(())
         });
-        let result = result.and_then(|()| chain.commit(&mut appender));
-        chain.appender = (result.is_ok() || !is_torn).then_some(appender);
+        if !is_torn {
+            chain.commit(&mut appender)?;
+            chain.appender = Some(appender);
+        }
         result?;
         self.prune(chain);
         chain.store_if_changed()
@@ -320,18 +411,47 @@ impl History {
         }
     }
 
-    /// Fails unless `bytes` more may be saved. If no pin depends on it, this waits for other files to be deleted.
-    fn await_room(&self, chain: &Chain, bytes: u64) -> io::Result<()> {
-        let is_patient = chain.stake().is_none();
-        loop {
-            match expect_room(&*self.directory, bytes) {
-                Err(error)
-                    if is_out_of_space(&error)
-                        && is_patient
-                        && bytes > 0
-                        && self.directory.reserve().await_room(bytes) => {}
-                result => return result,
-            }
+    /// Fails unless `attempt` may go on. Only a snapshot or a pin, which `is_at_stake`, may take the headroom, and only once
+    /// all that is cheaper has given way.
+    fn expect_room_for(&self, attempt: &Attempt, is_at_stake: bool) -> io::Result<()> {
+        if !is_at_stake || (!attempt.is_last_resort && self.reserve.has_lent()) {
+            return expect_room(&*self.directory, attempt.bytes);
         }
+        let (held_bytes, wanted_bytes) = (self.reserve.held_bytes(), self.reserve.wanted_bytes());
+        let may_spend = match attempt.room {
+            Room::Reserve => true,
+            // A standby has acknowledged its writes too, but the drive's own guests come first.
+            Room::Free => held_bytes >= attempt.bytes + wanted_bytes / 4 * 3,
+            Room::Spare => false,
+        };
+        if may_spend && attempt.is_last_resort {
+            return Ok(());
+        }
+        // A standby's fold is what the claims are for.
+        let claimed_bytes = self.reserve.claimed_bytes() * u64::from(attempt.room == Room::Spare);
+        match self.is_full_for(attempt.bytes + claimed_bytes)? {
+            true => Err(VolumeError::NoRoomForOldBlocks.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether `bytes` more would take from the reserve.
+    pub(super) fn is_full_for(&self, bytes: u64) -> io::Result<bool> {
+        match self.reserve.refill() {
+            Err(error) if is_out_of_space(&error) => Ok(true),
+            refilled => refilled.and_then(|()| Ok(self.directory.free_bytes()? < bytes)),
+        }
+    }
+
+    /// Whether `bytes` more would take from the headroom. It blocks.
+    pub(crate) fn is_short_of(&self, bytes: u64) -> io::Result<bool> {
+        let kept_bytes = self.reserve.headroom_bytes() + self.reserve.claimed_bytes();
+        Ok(!self.reserve.is_whole() || self.directory.free_bytes()? < bytes + kept_bytes)
+    }
+
+    /// Returns how much data is moved at a time on a drive that is short of space, by a trim or by a merge. A host that has been
+    /// filled to its limit has half a headroom to spare, so this must be well below that.
+    pub(crate) fn short_step_bytes(&self) -> u64 {
+        (self.reserve.headroom_bytes() / 8 / BLOCK_BYTES).clamp(1, 256) * BLOCK_BYTES
     }
 }

@@ -21,14 +21,12 @@ use super::{History, Holder, ReaderBudget, nameless_file};
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
-use crate::storage::{Borrower, is_corrupt, is_mismatch};
+use crate::storage::{Rank, expect_room, is_corrupt, is_mismatch, is_out_of_space};
 use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, overlap};
 use crate::write_op::WriteOp;
 
-/// How long a request for a view's space waits for a save, whose image may be on a volume that hangs.
-const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reader of a pin keeps its layer in the chain. This many may do so at different layers, which leaves room for the rest.
-pub(super) const READ_LAYERS_MAX: usize = 24;
+const READ_LAYERS_MAX: usize = 24;
 /// Why a view is disconnected by a large trim.
 pub(super) const TRIMMED: &str = "the guest has trimmed much of it";
 
@@ -166,8 +164,10 @@ impl FrozenView {
             else {
                 return Ok(None);
             };
-            let only_read = chain.links.iter().filter(|it| it.holders.is_empty());
-            if holder.is_precious() && only_read.count() >= READ_LAYERS_MAX {
+            // A snapshot's readers end with it.
+            let only_read = (chain.links.iter())
+                .filter(|it| it.holders.is_empty() && image.history().is_wanted(it));
+            if matches!(holder, Holder::Pin(_)) && only_read.count() >= READ_LAYERS_MAX {
                 return Err(VolumeError::HistoryFull.into());
             }
             let (layer, later) = (&chain.links[index].layer, &chain.links[index..]);
@@ -216,7 +216,6 @@ impl FrozenView {
             budget: OnceLock::new(),
         });
         history.add_view(&view);
-        (history.directory.reserve()).add_borrower(Arc::<Self>::downgrade(&view));
         view
     }
 
@@ -306,12 +305,14 @@ impl FrozenView {
     /// Turns `buffer`, which has just been read from `bytes` of the image, into what this view has there.
     fn put_old_blocks_over(&self, mut buffer: Vec<u8>, bytes: ByteRange) -> Result<Vec<u8>, Error> {
         let blocks = BlockRange::covering(bytes.clone());
-        if self
-            .private()
-            .is_none_or(|it| it.saved.next_run(blocks).is_some())
-        {
+        while (self.private()).is_none_or(|it| it.saved.next_run(blocks).is_some()) {
+            let punch_count = self.history().punch_count();
             let runs = self.with_index(|index, layers| index.locate(layers, blocks));
-            self.judge(runs.and_then(|runs| overlay(&runs, &mut buffer, &bytes)))?;
+            let overlaid = runs.and_then(|runs| overlay(&runs, &mut buffer, &bytes));
+            if overlaid.is_ok() || self.history().punch_count() == punch_count {
+                self.judge(overlaid)?;
+                break;
+            }
         }
         self.check().map(|()| buffer)
     }
@@ -473,7 +474,7 @@ impl FrozenView {
             self.expect_within_limit(pinned_bytes)?;
             // A write that fills a hole saves next to nothing, but may need the space that this view holds.
             if pinned_bytes > 0 {
-                self.expect_room(old.data_bytes())?;
+                self.make_room(old.data_bytes())?;
             }
             appender.append(old)?;
             appender.commit(false)
@@ -499,17 +500,24 @@ impl FrozenView {
         self.is_connected()
     }
 
-    fn expect_room(&self, bytes: u64) -> io::Result<()> {
-        let directory = &self.history().directory;
-        let reserve = directory.reserve();
-        reserve.overwritten.give_way_to(bytes);
-        while directory.free_bytes()? < bytes + reserve.headroom_bytes() {
-            // Whoever only checks may hold a lock, or have a write that cannot wait.
-            if bytes == 0 || !reserve.await_room(bytes) {
-                return Err(VolumeError::FrozenViewWithoutRoom.into());
-            }
-        }
-        Ok(())
+    fn make_room(&self, bytes: u64) -> io::Result<()> {
+        let History {
+            directory, reserve, ..
+        } = self.history();
+        let made = match bytes {
+            // Such a write cannot wait.
+            0 => expect_room(&**directory, 0),
+            _ => reserve.make_room(&**directory, bytes, Rank::View),
+        };
+        made.map_err(|error| match is_out_of_space(&error) {
+            true => VolumeError::FrozenViewWithoutRoom.into(),
+            false => error,
+        })
+    }
+
+    /// Whether the view has a private layer that takes space.
+    pub(super) fn has_private_blocks(&self) -> bool {
+        self.private().is_some() && self.pinned_bytes() > 0
     }
 
     pub(super) fn count_against(&self, budget: Arc<ReaderBudget>, disk: DiskId) {
@@ -563,6 +571,12 @@ impl FrozenView {
         }
     }
 
+    /// Like [`Self::disconnect`], but does nothing and returns false if a save goes on for longer than `timeout`.
+    pub(super) fn disconnect_within(&self, timeout: Duration, why: &str) -> bool {
+        let is_idle = (self.private()).is_none_or(|it| it.appender.try_lock_for(timeout).is_some());
+        is_idle.then(|| self.disconnect(why)).is_some()
+    }
+
     /// Like [`Self::disconnect`], for a caller that must not wait for this view's drive.
     pub(super) fn disconnect_without_waiting(self: Arc<Self>, why: &'static str) {
         self.fail(why);
@@ -601,26 +615,6 @@ impl Source {
             serial,
             earlier_bytes,
             holder: OnceLock::new(),
-        }
-    }
-}
-
-impl Borrower for FrozenView {
-    fn give_back_if_short(&self) {
-        if self.expect_room(0).is_ok() {
-            return;
-        }
-        // The lock makes a second caller wait until the space is really free.
-        let is_idle = match self.private() {
-            Some(private) => private.appender.try_lock_for(SAVE_TIMEOUT).is_some(),
-            None => self.history().chain.try_lock_for(SAVE_TIMEOUT).is_some(),
-        };
-        if is_idle
-            && self.pinned_bytes() > 0
-            && let Err(error) = self.expect_room(0)
-        {
-            tracing::warn!(%error, "cannot keep a frozen view, so its reader is disconnected");
-            self.disconnect(&error.to_string());
         }
     }
 }

@@ -75,7 +75,7 @@ impl Image {
     /// that the image still lacks, each of which lies within one block. It blocks.
     pub(crate) fn apply_around_bad_sectors(&self, writes: &[WriteOp]) -> io::Result<Vec<WriteOp>> {
         // What the drive refused may have been the saving of their old blocks.
-        self.preserve(writes)?;
+        self.preserve(writes, Room::Reserve)?;
         let mut lacking = Vec::new();
         for write in net_effect(writes) {
             if self.write_one(&write, Room::Reserve).is_ok() {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::{Image, Room, WriteBatch, whole_blocks_in};
 use crate::storage::{block_on, file_clock};
-use crate::units::{ByteRange, in_memory};
+use crate::units::{ByteRange, in_memory, pieces};
 use crate::write_op::WriteOp;
 
 impl Image {
@@ -21,6 +21,40 @@ impl Image {
         room: Room,
     ) -> io::Result<()> {
         block_on(self.write(batch, room))
+    }
+
+    /// Gives `apply` the `writes` in parts. A lasting instant saves all that one part trims before any of that is freed, so
+    /// no part trims more than a short step of data.
+    pub(crate) fn for_each_part(
+        &self,
+        writes: &[WriteOp],
+        mut apply: impl FnMut(&[WriteOp]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if !self.history().has_chain() || writes.iter().all(|it| it.data().is_some()) {
+            return apply(writes);
+        }
+        let (mut part, mut trimmed_bytes) = (Vec::new(), 0);
+        let step_bytes = self.history().short_step_bytes();
+        for write in writes {
+            let mut rest = write.bytes();
+            if write.data().is_some() {
+                part.push(write.clone());
+                continue;
+            }
+            for data in self.data_in(write.bytes()) {
+                for piece in pieces(data?, step_bytes) {
+                    if trimmed_bytes + (piece.end - piece.start) > step_bytes {
+                        let before = rest.start..piece.start;
+                        part.extend((!before.is_empty()).then(|| WriteOp::zero(before)));
+                        apply(&std::mem::take(&mut part))?;
+                        (rest.start, trimmed_bytes) = (piece.start, 0);
+                    }
+                    trimmed_bytes += piece.end - piece.start;
+                }
+            }
+            part.push(WriteOp::zero(rest));
+        }
+        apply(&part)
     }
 
     /// Makes one write whose old blocks have been preserved. It takes from the reserve, unless its `room` is just what is free.

@@ -61,10 +61,11 @@ impl Image {
         self.allocation.unit_bytes
     }
 
-    /// Reserves enough of the host's reserve for a later write to `bytes`, if that much can be
-    /// spared.
-    pub(crate) fn reserve_for(&self, bytes: ByteRange) -> Option<Reservation> {
-        self.reserve.try_reserve(self.allocation.room_for(&bytes))
+    /// Reserves enough of the host's reserve for a later write to `bytes`, and for its old blocks if it `must_save` any, if that
+    /// much can be spared.
+    pub(crate) fn reserve_for(&self, bytes: ByteRange, must_save: bool) -> Option<Reservation> {
+        let old_bytes = BlockRange::covering(bytes.clone()).len_bytes() * u64::from(must_save);
+        (self.reserve).try_reserve(self.allocation.room_for(&bytes) + old_bytes)
     }
 
     /// Makes sure that `bytes` have their blocks, so that a later write to them needs no free space.
@@ -117,10 +118,5 @@ impl Image {
             }
         }
         Ok(!self.file.is_shared(&bytes))
-    }
-
-    /// See [`Reserve::reclaim`](crate::storage::Reserve::reclaim).
-    pub(crate) fn reclaim_space(&self) {
-        self.reserve.reclaim();
     }
 }

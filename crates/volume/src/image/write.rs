@@ -39,7 +39,7 @@ const JOINED_PARTS_MAX: usize = 256;
 /// The space that a batch may take on its file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Room {
-    /// Whatever is free. The caller has seen to the host's headroom.
+    /// Whatever is free. The caller has seen to the host's headroom, also for the old blocks.
     Free,
     /// What the host's reserve does not need, as for a guest's write that has not been acknowledged. A trim may still
     /// use the reserve, because on XFS it needs a few free blocks itself.
@@ -130,7 +130,7 @@ impl Image {
             let (image, writes) = (Arc::clone(self), batch.writes.to_vec());
             unblock(move || {
                 if preserves {
-                    image.preserve(&writes)?;
+                    image.preserve(&writes, room)?;
                 }
                 image.secure(&writes, room)
             })
@@ -190,8 +190,8 @@ impl Image {
         (self.history.as_ref()).is_some_and(|it| it.is_touched_by(writes))
     }
 
-    pub(super) fn preserve(&self, writes: &[WriteOp]) -> io::Result<()> {
-        (self.history.as_ref()).map_or(Ok(()), |it| it.preserve(self, writes))
+    pub(super) fn preserve(&self, writes: &[WriteOp], room: Room) -> io::Result<()> {
+        (self.history.as_ref()).map_or(Ok(()), |it| it.preserve(self, writes, room))
     }
 
     /// Has any checksums open the blocks or the regions of `writes`, which must end before the result is dropped.

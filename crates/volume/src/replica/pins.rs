@@ -27,7 +27,7 @@ use crate::history::{History, Holder, history_files};
 use crate::image::Image;
 use crate::patience::Patience;
 use crate::state::{JournalOffset, RecoveryPoint};
-use crate::storage::{Directory, LazySlot, Slot, Stake, is_corrupt, is_out_of_space};
+use crate::storage::{Directory, LazySlot, Slot, Stake, is_corrupt};
 
 const PINS_FILE: &str = "pins";
 
@@ -157,16 +157,6 @@ impl Pins {
         {
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby's common point is damaged, and is given up");
-                self.discard_all()
-            }
-            Err(error)
-                if is_out_of_space(&error)
-                    && self
-                        .pins
-                        .iter()
-                        .any(|it| it.undo.is_some_and(|it| it != UndoState::IN_HISTORY)) =>
-            {
-                tracing::error!(%error, "a standby has no space to convert its common point");
                 self.discard_all()
             }
             result => result,
@@ -364,7 +354,7 @@ impl Pins {
         !self.is_unknown && self.pins.is_empty()
     }
 
-    /// Runs a step that changes the files. If that finds no space or a bad sector, all pins are given up.
+    /// Runs a step that changes the files. If that finds a bad sector, all pins are given up.
     fn change(&mut self, step: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
         self.expect_known()?;
         self.is_unknown = true;
@@ -372,10 +362,6 @@ impl Pins {
             Ok(()) => self.is_unknown = false,
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby cannot keep its common point");
-                self.discard_all()?;
-            }
-            Err(error) if is_out_of_space(&error) => {
-                tracing::error!(%error, "a standby has no space to keep its common point");
                 self.discard_all()?;
             }
             Err(error) => return Err(error),

@@ -15,7 +15,7 @@ use tokio::sync::MutexGuard;
 use super::Volume;
 use crate::gate::GatePermit;
 use crate::image::{Room, WriteBatch};
-use crate::storage::{block_on, is_mismatch, is_out_of_space, on_blocking_thread};
+use crate::storage::{Rank, block_on, is_mismatch, is_out_of_space, on_blocking_thread};
 use crate::sync_ack::{Asker, StandbyProgress};
 use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};
 use crate::units::{ByteRange, pieces, within};
@@ -24,6 +24,9 @@ use crate::write_op::WriteOp;
 /// How many blocking threads one copy's guests may use. Their work is mostly trims, which a file system makes
 /// one at a time, and a second thread has the next one ready.
 pub(crate) const BLOCKING_JOBS_MAX: usize = 2;
+
+/// A trim frees what has been saved of it after at most this many steps, which is 64 MiB. Each time costs a batch.
+const TRIM_STEPS_MAX: u32 = 16;
 
 /// How far a guest's write has got without waiting.
 enum Started<Written> {
@@ -334,23 +337,42 @@ impl Volume {
     /// Makes one write of at most 1 MiB of data, without passing the gate. It does so on this thread
     /// if possible, and otherwise on a blocking one.
     pub async fn write(self: &Arc<Self>, write: WriteOp) -> io::Result<()> {
-        if write.data().is_none() {
-            self.preserve_ahead_of_trim(write.bytes()).await?;
+        match write {
+            WriteOp::Zero { .. } => self.trim(write.bytes()).await,
+            WriteOp::Data { .. } => self.write_with(Staging::OnThisThread, write).await,
         }
-        self.write_with(Staging::OnThisThread, write).await
     }
 
-    /// Saves in steps what the copy's earlier instants need of `bytes`. Once the trim is staged, every later write
-    /// and flush would wait for all of that.
-    async fn preserve_ahead_of_trim(self: &Arc<Self>, mut bytes: ByteRange) -> io::Result<()> {
-        let deadline = Instant::now() + self.limits().trim_wait;
-        while self.image.history().is_ahead_of_trim_due(&bytes) {
+    /// Saves in steps what the copy's earlier instants need of `bytes`, and frees those as it goes. Were the whole trim staged
+    /// first, every later write and flush would wait for all of that. Were it staged last, its data would take space twice.
+    async fn trim(self: &Arc<Self>, mut bytes: ByteRange) -> io::Result<()> {
+        let (history, limits) = (self.image.history(), self.limits());
+        let (deadline, mut unsaved, mut steps) =
+            (Instant::now() + limits.trim_wait, bytes.clone(), 0);
+        while history.is_ahead_of_trim_due(&unsaved) {
+            let _turn = history.trimming.lock().await;
             let step = move |it: &Self| {
-                (it.image.history()).preserve_ahead_of_trim(&it.image, bytes, deadline)
+                let history = it.image.history();
+                let is_short = history.is_short_of(limits.plenty_bytes())?;
+                let rest =
+                    history.preserve_ahead_of_trim(&it.image, unsaved, deadline, is_short)?;
+                io::Result::Ok((rest, is_short))
             };
-            bytes = self.run_blocking(step).await?;
+            let is_short;
+            (unsaved, is_short) = self.run_blocking(step).await?;
+            steps += 1;
+            if is_short || steps % TRIM_STEPS_MAX == 0 {
+                let saved = std::mem::replace(&mut bytes.start, unsaved.start)..unsaved.start;
+                (self.write_with(Staging::OnThisThread, WriteOp::zero(saved))).await?;
+                if let Some(tracker) = self.tracker().filter(|_| is_short && history.has_stake()) {
+                    tracker.make_all_room().await?;
+                }
+                if bytes.is_empty() {
+                    return Ok(());
+                }
+            }
         }
-        Ok(())
+        (self.write_with(Staging::OnThisThread, WriteOp::zero(bytes))).await
     }
 
     async fn write_with(self: &Arc<Self>, staging: Staging, write: WriteOp) -> io::Result<()> {
@@ -381,14 +403,23 @@ impl Volume {
                 {
                     must_block = true;
                 }
-                // Frozen views must give their space back, and applying the staged writes may free some or
-                // allocate this write's blocks. So the write gets a second try.
-                (Err(error), tracker) if is_out_of_space(&error) && !has_lacked_space => {
+                // Applying the staged writes may free some space, or allocate this write's blocks.
+                (Err(error), Some((tracker, _)))
+                    if is_out_of_space(&error) && !has_lacked_space =>
+                {
                     has_lacked_space = true;
-                    self.run_blocking(|volume| volume.image().reclaim_space())
-                        .await;
-                    if let Some((tracker, _)) = tracker {
-                        tracker.make_all_room().await?;
+                    match tracker.make_all_room().await {
+                        Err(error) if is_out_of_space(&error) => {}
+                        applied => applied?,
+                    }
+                }
+                (Err(error), _) if is_out_of_space(&error) => {
+                    let bytes = write.payload().len() as u64;
+                    let free = move |it: &Self| {
+                        (it.image.history().reserve()).free_cheapest(bytes, Rank::Lasting)
+                    };
+                    if !self.run_blocking(free).await {
+                        return Err(error);
                     }
                 }
                 (Err(error), _) => return Err(error),

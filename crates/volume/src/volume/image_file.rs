@@ -142,6 +142,7 @@ pub(super) fn open(
         image = image.with_checksums(sums.into());
     }
     let image = Arc::new(image);
+    History::join_drive(&image);
     image.file().watch_new_blocks(Some(Arc::clone(witness)))?;
     if witness.is_inherited() && is_drive_doubted(image.file()) {
         witness.set(Word::HasLostBlocks, 1);

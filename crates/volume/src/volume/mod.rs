@@ -267,6 +267,9 @@ impl Volume {
         let notes = NotesFile::open(&directory)?;
         let is_live = state.get().epochs.validity == Validity::Live;
         image.set_thick(notes.get().provisioning.is_thick() && is_live);
+        // A standby's recovery may have to mark an old block as lost.
+        let unreadable = Arc::new(UnreadableBlocks::open(&directory, identity.disk)?);
+        image.set_unreadable(&unreadable);
         let replica = Replica::recover(&directory, identity.copy, &state, &image)?;
         if files == FileHistory::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
@@ -276,8 +279,6 @@ impl Volume {
         }
         let backpressure = Arc::new(Backpressure::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
-        let unreadable = Arc::new(UnreadableBlocks::open(&directory, identity.disk)?);
-        image.set_unreadable(&unreadable);
         let tracker = Tracker::recover(&directory, &state, &image, &backpressure, writes)?;
         if let Some(tracker) = &tracker {
             if files == FileHistory::Replaced {

@@ -288,15 +288,7 @@ impl SnapshotSender {
 impl SnapshotReceiver {
     /// Takes the anchor that `offer` asks for.
     pub fn begin(volume: &Arc<Volume>, offer: &SnapshotOffer) -> io::Result<Self> {
-        // A copy that has given a snapshot up for lack of room would soon do so again.
-        let has_lost = volume
-            .lost_snapshots()
-            .iter()
-            .any(|(id, _)| *id == offer.snapshot.id);
-        expect_room(
-            &*volume.directory,
-            offer.bytes.saturating_mul(1 + u64::from(has_lost)),
-        )?;
+        expect_room(&*volume.directory, offer.bytes)?;
         volume.restore_snapshots()?;
         volume.image.history().merge_if_crowded(&volume.image);
         volume

@@ -1,7 +1,7 @@
 //! Keeps a copy's snapshots, each as an instant in its history and a note of what the disk's record said of it.
 //!
 //! Invariant: a copy holds a snapshot only with both. The note is written first, and the history then holds the instant.
-//! Suppose that a full drive makes the history give an instant up. Its note stays, so the copy still says that it has lost that
+//! Suppose that damage makes the history give an instant up. Its note stays, so the copy still says that it has lost that
 //! snapshot. Or suppose that the copy's files are put back from a file-level backup, so that the layers may not fit the image.
 //! The notes are then removed as the copy is opened, and the instants are released because they have none.
 
@@ -23,7 +23,7 @@ use crate::tracking::Tracker;
 
 /// The files hold no guest's data, so their salt need not be secret.
 const SALT: u64 = u64::from_le_bytes(*b"tidesnap");
-const LOST: &str = "its drive was full, or could not keep the old blocks";
+const LOST: &str = "its drive could not keep the old blocks";
 /// A snapshot has no limit but its drive's space.
 pub(super) const TERMS: Terms = Terms {
     pinned_bytes_max: u64::MAX,
@@ -73,9 +73,14 @@ impl Volume {
         let inside: Option<Vec<_>> = volumes.iter().map(|it| it.gate().try_enter()).collect();
         let _inside = inside.ok_or(VolumeError::TrackingStopped)?;
         Self::note_sound(parts);
-        let views = with_trackers(&volumes, Vec::new(), &|trackers| match trackers {
-            [tracker] => Ok(vec![tracker.open_frozen_view(TERMS)?]),
-            _ => Tracker::open_frozen_views(trackers, TERMS),
+        let _taking = Vec::from_iter(
+            volumes
+                .iter()
+                .map(|it| it.image.history().expect_snapshot()),
+        );
+        // A write that has been acknowledged already has no room for these snapshots, so it must come before them.
+        let views = with_trackers(&volumes, Vec::new(), &|trackers| {
+            Tracker::open_frozen_views(trackers, TERMS)
         })?;
         let mut parts = parts.iter().zip(&views);
         let kept =
@@ -224,7 +229,6 @@ impl Volume {
     /// Opens a reader of the snapshot `id`, if this copy holds that. It blocks.
     pub fn open_snapshot(&self, id: SnapshotId) -> io::Result<Option<Arc<FrozenView>>> {
         self.restore_snapshots()?;
-        self.image.history().merge_if_crowded(&self.image);
         let _changing = self.snapshot_notes.changing.lock();
         let (holder, point) = (Holder::Snapshot(id), RecoveryPoint::default());
         let view = FrozenView::open_held(&self.image, holder, point, u64::MAX.into())?;

@@ -70,7 +70,7 @@ impl Handle {
     }
 
     fn take_room(&self, bytes: ByteRange) -> io::Result<()> {
-        if !self.disk.is_full() {
+        if !self.disk.is_full() && self.disk.shared_drive().is_none() {
             return Ok(());
         }
         self.disk
@@ -179,7 +179,9 @@ impl File for Handle {
             self.store(data, offset);
             self.make_readable(offset..end);
         } else if was_up && offset < end {
-            let reached = fastrand::u64(offset..end) / SECTOR_BYTES * SECTOR_BYTES;
+            let room_bytes = (self.disk.shared_drive()).map_or(end, |it| it.free_bytes());
+            let reached = fastrand::u64(offset..end).min(offset + room_bytes);
+            let reached = reached / SECTOR_BYTES * SECTOR_BYTES;
             self.with(|inode| inode.write(&data[..index(reached.saturating_sub(offset))], offset));
         }
         result

@@ -7,12 +7,13 @@
 mod file;
 mod inode;
 mod memory;
+mod shared_drive;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ use tidewater_volume::storage::{Directory, DriveCache, File, Limits, Metadata};
 
 use file::Handle;
 use inode::Inode;
+pub use shared_drive::SharedDrive;
 
 /// A queued operation ends by the time that it has been polled this often.
 pub(crate) const TURNS_MAX: u8 = 4;
@@ -90,6 +92,10 @@ struct State {
     crash: Option<Fault>,
     /// The free space of a disk that has filled up. With `None` there is no limit.
     room_bytes: Option<u64>,
+    /// The drive whose space this shares with other directories, if any.
+    shared_drive: Option<Arc<SharedDrive>>,
+    /// The inodes that have been opened on that.
+    handles: Vec<(usize, Weak<Handle>)>,
     has_dropped_writes: bool,
     /// Whether reads of the image have gone back to old data since the last restart.
     has_undone_writes: bool,
@@ -564,7 +570,18 @@ impl Disk {
         }
     }
 
+    fn shared_drive(&self) -> Option<Arc<SharedDrive>> {
+        self.0.lock().shared_drive.clone()
+    }
+
     fn take_room(&self, bytes: u64) -> io::Result<()> {
+        if bytes > 0
+            && self
+                .shared_drive()
+                .is_some_and(|it| it.free_bytes() < bytes)
+        {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let state = &mut *self.0.lock();
         if let Some(room_bytes) = &mut state.room_bytes {
             state.has_met_fault |= *room_bytes < bytes;
@@ -581,12 +598,16 @@ impl Disk {
     }
 
     fn handle(&self, name: &Path, inode: usize) -> Arc<dyn File> {
-        Arc::new(Handle {
+        let handle = Arc::new(Handle {
             disk: self.clone(),
             inode,
             name: name.into(),
             cache: self.drive_cache(),
-        })
+        });
+        if self.shared_drive().is_some() {
+            (self.0.lock().handles).push((inode, Arc::downgrade(&handle)));
+        }
+        handle
     }
 
     fn drive_cache(&self) -> Arc<DriveCache> {
@@ -678,6 +699,9 @@ impl Directory for Disk {
     /// out between this call and a write.
     fn free_bytes(&self) -> io::Result<u64> {
         self.begin_operation()?;
+        if let Some(drive) = self.shared_drive() {
+            return Ok(drive.free_bytes());
+        }
         Ok(self
             .0
             .lock()

@@ -156,14 +156,17 @@ impl World {
     }
 
     /// Submits any write or trim, which may fail.
-    pub fn write_at_random(&mut self) {
-        self.submit_write(&self.guest.random_write());
+    pub fn write_at_random(&mut self) -> bool {
+        self.submit_write(&self.guest.random_write())
     }
 
     /// Submits a write or a trim, and returns whether it was acknowledged.
     pub fn submit_write(&mut self, write: &WriteOp) -> bool {
         // This is asked first, because part of a write that fails may land and fill a hole.
-        let needs_no_space = self.guest.needs_no_space(write);
+        let volume = &self.owner.volume;
+        let needs_no_space = self.guest.needs_no_space(write)
+            && volume.snapshots().is_empty()
+            && volume.replica().pinned_cuts().is_empty();
         let result = self.write_with(write, |volume| {
             volume.write_blocking(write).map(|()| Staged::Yes)
         });

@@ -1,6 +1,7 @@
 //! Replicas come to hold their owner's snapshots, while the guest writes, the streams lag, hosts crash and drives fail.
 
 mod reverts;
+mod shared_drive;
 
 use std::collections::BTreeMap;
 use std::io;

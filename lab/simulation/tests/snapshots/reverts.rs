@@ -19,7 +19,7 @@ enum Event {
     RevertHandedOver,
     RevertFailedOver,
     Clone,
-    GivenUp,
+    Refused,
 }
 
 #[derive(Default)]
@@ -163,7 +163,7 @@ impl Story {
     fn clone_snapshot(&mut self, id: SnapshotId, counts: &Counts) {
         let owner = Arc::clone(self.world.volume(None));
         let snapshot = owner.open_snapshot(id).unwrap().unwrap();
-        let (mut clone, mut was_full) = (Vec::new(), false);
+        let mut clone = Vec::new();
         while let start = clone.len() as u64
             && start < snapshot.size_bytes()
         {
@@ -171,16 +171,11 @@ impl Story {
             let extent = snapshot.extents(start..end).map(|it| it[0]);
             match fastrand::u8(..12) {
                 0 => self.step(),
-                1 => {
-                    self.fill_drive(counts);
-                    was_full = true;
-                }
+                1 => self.fill_drive(counts),
                 _ => self.stir(),
             }
             let has_restarted = !Arc::ptr_eq(&owner, self.world.volume(None));
-            // A full drive may disconnect the readers first, and the clone then starts over.
-            let is_dropped = was_full && snapshot.failure().is_some();
-            if has_restarted || is_dropped || !held(&owner).contains(&id) {
+            if has_restarted || !held(&owner).contains(&id) {
                 return;
             }
             let extent = extent.unwrap();
@@ -193,7 +188,8 @@ impl Story {
         counts.add(Event::Clone);
     }
 
-    /// Has the guest write, or the disk go back, while the owner's drive is full. The world checks that no overwrite fails.
+    /// Has the guest write, or the disk go back, while the owner's drive is full. The world checks that every
+    /// acknowledged write lands.
     fn fill_drive(&mut self, counts: &Counts) {
         let owner = Arc::clone(self.world.volume(None));
         let (before, revert_to) = (held(&owner), self.any_snapshot(None));
@@ -201,16 +197,17 @@ impl Story {
         if let Some(id) = revert_to.filter(|_| fastrand::bool()) {
             write_back(&owner, id, |it| self.world.submit_write(&it));
         }
-        (0..fastrand::u8(..6)).for_each(|_| self.world.write_at_random());
+        for _ in 0..fastrand::u8(..6) {
+            if !self.world.write_at_random() {
+                counts.add(Event::Refused);
+            }
+        }
         self.world.flush();
         owner.apply_staged().ok();
         self.world.repair(None);
-        let owner = self.world.volume(None);
-        for id in before.into_iter().filter(|id| !held(owner).contains(id)) {
-            let is_reported = owner.lost_snapshots().iter().any(|it| it.0 == id);
-            assert!(is_reported, "a snapshot has been given up silently");
-            counts.add(Event::GivenUp);
-        }
+        let after = held(self.world.volume(None));
+        let has_all = before.iter().all(|id| after.contains(id));
+        assert!(has_all, "a full drive has cost a snapshot");
     }
 }
 
@@ -247,7 +244,7 @@ fn a_reverted_disk_and_a_clone_read_as_their_snapshot_and_change_no_other() {
         Event::RevertHandedOver,
         Event::RevertFailedOver,
         Event::Clone,
-        Event::GivenUp,
+        Event::Refused,
     ] {
         let count = counts.of(event);
         println!("{event:?}: {count} in {stories} stories");

@@ -11,6 +11,7 @@ use crate::error::VolumeError;
 use crate::history::{FrozenView, Holder, Opener, Terms};
 use crate::replica::log::{Segment, StandbyLog};
 use crate::replica::pins::Pin;
+use crate::storage::is_out_of_space;
 
 impl Replica {
     /// Records that the stream so far equals the disk at `cut`. The cut can be pinned once a durable
@@ -39,7 +40,11 @@ impl Replica {
     /// Releases every pin, because the disk is no longer protected together with others, or because this is
     /// its owner and the VM has a new common point.
     pub fn discard_pins(&self) -> io::Result<()> {
-        self.with_pins(|folder, _| folder.pins.discard_all())
+        match self.with_pins(|folder, _| folder.pins.discard_all()) {
+            // The pins may be what keeps the log from being folded.
+            Err(error) if is_out_of_space(&error) => self.folder.lock().pins.discard_all(),
+            result => result,
+        }
     }
 
     /// Leaves the pins of a copy that is being closed as version 11 stores them. It blocks.

@@ -49,13 +49,18 @@ impl Replica {
             }
         })?;
         if is_admitted {
-            let write =
-                || (self.image).write_blocking(WriteBatch::of_copy(writes, turns), Room::Free);
-            (self.fill_log.record(writes, write))
+            self.fill_image(writes, turns)
                 .inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))?;
             self.note_filled(writes);
         }
         Ok(is_admitted)
+    }
+
+    pub(super) fn fill_image(&self, writes: &[WriteOp], turns: &CopyQueue) -> io::Result<()> {
+        let write = |part: &[WriteOp]| {
+            (self.image).write_blocking(WriteBatch::of_copy(part, turns), Room::Free)
+        };
+        (self.fill_log).record(writes, || self.image.for_each_part(writes, write))
     }
 
     /// Hints that `runs` will soon be filled. It blocks.

@@ -116,7 +116,9 @@ impl Replica {
     /// Makes the image equal to the newest recovery point.
     pub(super) fn fold_to_newest(&self, folder: &mut Folder, inner: &mut Inner) -> io::Result<()> {
         let unfolded = self.sync_points(inner)?;
-        self.fold_up_to(folder, unfolded)
+        self.fold_up_to(folder, unfolded)?;
+        self.fold_claim.shrink_to(0);
+        Ok(())
     }
 
     /// Makes every recovery point durable. Returns the [`StandbyLog::durable_ends`].

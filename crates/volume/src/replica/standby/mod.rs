@@ -44,7 +44,7 @@ use crate::log::{DataSum, Hashing};
 use crate::patience::Patience;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 pub(super) use crate::storage::expect_room;
-use crate::storage::{Access, Directory, Overwritten, Place, Reserve, block_on};
+use crate::storage::{Access, Directory, Overwritten, Place, RoomClaim, block_on};
 use crate::units::{BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
@@ -74,6 +74,8 @@ pub struct Replica {
     /// Shared by those who write to the image without holding `inner`. It is taken first.
     filling: RwLock<()>,
     fill_log: FillLog,
+    /// The room that folding the log will take, while a pin or a snapshot needs its old blocks.
+    fold_claim: Arc<RoomClaim>,
     /// Separate from `inner`, so that a report never waits while writes are applied to the image.
     points: Mutex<Points>,
     pinned_cuts: PinnedCuts,
@@ -120,7 +122,7 @@ struct Points {
 #[derive(Debug)]
 struct Folder {
     image: Arc<Image>,
-    reserve: Arc<Reserve>,
+    claim: Arc<RoomClaim>,
     pins: Pins,
     changes: ChangeLog,
     /// The log's segment that was last being folded. Having it here saves waiting for `inner`,
@@ -151,11 +153,14 @@ impl Folder {
     ) -> io::Result<()> {
         self.pins.expect_known()?;
         self.changes.prepare_for(writes)?;
-        self.for_each_part(writes, |part| {
+        self.image.for_each_part(writes, |part| {
             let count = part.iter().map(DataSum::count_for).sum();
             let own = sums.split_off(..count).unwrap_or_default();
             let batch = WriteBatch::new(part).with_sums(own).listed_in(records);
-            self.image.write_blocking(batch, Room::Free)
+            self.image.write_blocking(batch, Room::Free)?;
+            let bytes = part.iter().map(WriteOp::cost_bytes).sum();
+            (self.claim).shrink_to(self.claim.bytes().saturating_sub(bytes));
+            Ok(())
         })
     }
 }
@@ -196,6 +201,7 @@ impl Replica {
         let pins = Pins::new(directory, image, &pinned_cuts, patience.clone());
         let changes = ChangeLog::open(directory, block_count(image.size_bytes()))?;
         let unproven = directory.open(Path::new(unproven::UNPROVEN_FILE))?;
+        let fold_claim = Arc::new(RoomClaim::new(directory.reserve()));
         let replica = Self {
             had_change_records: !changes.records().is_empty(),
             directory: Arc::clone(directory),
@@ -203,7 +209,7 @@ impl Replica {
             image: Arc::clone(image),
             folder: Arc::new(Mutex::new(Folder {
                 image: Arc::clone(image),
-                reserve: directory.reserve(),
+                claim: Arc::clone(&fold_claim),
                 pins,
                 changes,
                 segment: None,
@@ -219,6 +225,7 @@ impl Replica {
             }),
             filling: RwLock::default(),
             fill_log: FillLog::new(directory, image, copy),
+            fold_claim,
             points: Mutex::default(),
             pinned_cuts,
             patience,
@@ -273,6 +280,7 @@ impl Replica {
         if matches!(inner.area, StagingArea::Log(_) | StagingArea::Unknown) {
             self.reload(folder, inner)?;
         }
+        self.fold_claim.shrink_to(0);
         Ok(())
     }
 
@@ -409,11 +417,7 @@ impl Replica {
             self.admit_write(inner, writes.iter().map(WriteOp::cost_bytes).sum())?;
             match &mut inner.area {
                 StagingArea::Spill(spill) => spill.push_all(&writes, &self.image)?,
-                _ if self.point().is_none() => {
-                    let batch = WriteBatch::of_copy(&writes, turns);
-                    (self.fill_log)
-                        .record(&writes, || self.image.write_blocking(batch, Room::Free))?;
-                }
+                _ if self.point().is_none() => self.fill_image(&writes, turns)?,
                 _ => {
                     let log = self.log(inner)?;
                     log.push(writes)?;
@@ -561,6 +565,7 @@ impl Replica {
         let folder = &mut *self.folder.lock();
         (self.image.history()).disconnect(Opener::Replica, "the copy is no longer a standby");
         folder.is_given_up = true;
+        self.fold_claim.shrink_to(0);
         folder.shows_owners_pins = false;
     }
 

@@ -5,7 +5,7 @@
 //! Catch-ups that do not fit together take turns.
 //!
 //! Invariant: nothing is staged or sealed in the room that applying the sealed writes will take. That is the room of the
-//! image's holes, and of the old blocks that a pinned cut must save. Suppose that a catch-up has put 100 MiB into the log
+//! image's holes, and of the old blocks that a pinned cut or a snapshot must save, which is claimed against the drive's other copies. Suppose that a catch-up has put 100 MiB into the log
 //! of a full image, and 60 MiB are free. Without a pin it is sealed. With one it starts over, and goes to the spill.
 
 use std::cell::LazyCell;
@@ -19,63 +19,23 @@ use crate::error::VolumeError;
 use crate::replica::log::StandbyLog;
 use crate::replica::spill::{PIECE_BYTES, SPILL_FILES, Spill};
 use crate::state::Staging;
-use crate::storage::{Reserve, is_out_of_space};
-use crate::units::{BLOCK_BYTES, BlockRange, pieces};
-use crate::write_op::WriteOp;
-
-/// Returns how much data a pinned standby trims at a time. A host that has been filled to its limit has half a headroom
-/// to spare, so this must be well below that.
-fn trim_step_bytes(reserve: &Reserve) -> u64 {
-    (reserve.headroom_bytes() / 8 / BLOCK_BYTES * BLOCK_BYTES).clamp(BLOCK_BYTES, PIECE_BYTES)
-}
-
-impl Folder {
-    /// Gives `apply` the `writes` in parts. A pin saves all that one part trims before any of that is freed, so
-    /// no part trims more than [`trim_step_bytes`] of data.
-    pub(super) fn for_each_part(
-        &self,
-        writes: &[WriteOp],
-        mut apply: impl FnMut(&[WriteOp]) -> io::Result<()>,
-    ) -> io::Result<()> {
-        if self.pins.is_empty() || writes.iter().all(|it| it.data().is_some()) {
-            return apply(writes);
-        }
-        let (mut part, mut trimmed_bytes) = (Vec::new(), 0);
-        let step_bytes = trim_step_bytes(&self.reserve);
-        for write in writes {
-            let mut rest = write.bytes();
-            if write.data().is_some() {
-                part.push(write.clone());
-                continue;
-            }
-            for data in self.image.data_in(write.bytes()) {
-                for piece in pieces(data?, step_bytes) {
-                    if trimmed_bytes + (piece.end - piece.start) > step_bytes {
-                        let before = rest.start..piece.start;
-                        part.extend((!before.is_empty()).then(|| WriteOp::zero(before)));
-                        apply(&std::mem::take(&mut part))?;
-                        (rest.start, trimmed_bytes) = (piece.start, 0);
-                    }
-                    trimmed_bytes += piece.end - piece.start;
-                }
-            }
-            part.push(WriteOp::zero(rest));
-        }
-        apply(&part)
-    }
-}
+use crate::storage::is_out_of_space;
+use crate::units::{BLOCK_BYTES, BlockRange};
 
 impl Replica {
     /// Like [`expect_room`], with room as well for applying `unfolded_bytes` to the image.
     pub(super) fn expect_room_to_fold(&self, bytes: u64, unfolded_bytes: u64) -> io::Result<()> {
         let expect = |more| expect_room(&*self.directory, bytes + more);
-        match self.pinned_cuts().is_empty() {
+        let history = self.image.history();
+        if history.has_stake() || !self.pinned_cuts().is_empty() {
             // A block either fills a hole or is saved. One step more covers any trim.
-            false => expect(unfolded_bytes + trim_step_bytes(&self.directory.reserve())),
-            true => expect(unfolded_bytes).or_else(|_| {
-                expect(unfolded_bytes.min(self.image.size_bytes() - self.image.allocated_bytes()))
-            }),
+            let more_bytes = bytes + history.short_step_bytes();
+            return (self.fold_claim).renew(&*self.directory, unfolded_bytes, more_bytes);
         }
+        self.fold_claim.shrink_to(0);
+        expect(unfolded_bytes).or_else(|_| {
+            expect(unfolded_bytes.min(self.image.size_bytes() - self.image.allocated_bytes()))
+        })
     }
 
     /// Whether the log's catch-up should move to the spill now. On a host that is short of space it
@@ -228,8 +188,10 @@ impl Replica {
     }
 
     fn has_room(&self, bytes: u64) -> io::Result<bool> {
-        self.directory.reserve().overwritten.give_way_to(bytes);
-        Ok(self.directory.free_bytes()? >= bytes + self.directory.reserve().headroom_bytes())
+        let reserve = self.directory.reserve();
+        let bytes = bytes + (reserve.claimed_bytes()).saturating_sub(self.fold_claim.bytes());
+        reserve.overwritten.give_way_to(bytes);
+        Ok(self.directory.free_bytes()? >= bytes + reserve.headroom_bytes())
     }
 
     /// Finds out whether the file system can punch holes.

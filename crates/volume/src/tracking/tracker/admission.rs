@@ -1,4 +1,7 @@
-//! Stages a guest's write, but only if the write is sure to find room in the image later.
+//! Stages a guest's write, but only if the write is sure to find room later, in the image and for the old blocks that it overwrites.
+//!
+//! With plenty of free space, a part of the host's reserve stands for both. Otherwise the image is given its blocks, and the
+//! old ones are saved, while the guest can still be told that they do not fit.
 
 use std::io;
 use std::sync::Arc;
@@ -10,6 +13,7 @@ use tokio::sync::futures::Notified;
 
 use super::Tracker;
 use crate::error::VolumeError;
+use crate::image::Room;
 use crate::log::{Hashing, checksums};
 use crate::storage::{Reservation, on_blocking_thread};
 use crate::tracking::batch::{Patience, Staged, is_memory_short};
@@ -19,6 +23,10 @@ use crate::write_op::WriteOp;
 /// How long a guest's thread waits for a write that is being staged alone. A trim takes less.
 const TURN_TIMEOUT: Duration = Duration::from_millis(1);
 
+/// Where the reserve promises nothing, old blocks are saved later only with this much free space beside the headroom. It is
+/// twice what a host can stage.
+const ABUNDANT_BYTES: u64 = 256 << 20;
+
 /// What the threads that stage writes share.
 #[derive(Debug, Default)]
 pub(super) struct Admission {
@@ -26,6 +34,8 @@ pub(super) struct Admission {
     pub turn: RwLock<()>,
     /// Whether the file system had plenty of free space at a recent look.
     has_plenty: AtomicBool,
+    /// Whether it even had [`ABUNDANT_BYTES`].
+    has_abundance: AtomicBool,
     /// The last batch that was open at such a look.
     looked_at: AtomicU64,
 }
@@ -133,28 +143,42 @@ impl Tracker {
         }
     }
 
-    /// Secures room in the image for `write`. Returns the write's reservation, if it has one, or `None`
+    /// Secures room for `write`. Returns the write's reservation, if it has one, or `None`
     /// if earlier writes must be applied first.
     fn secure_room(
         &self,
         write: &WriteOp,
         patience: Patience,
     ) -> io::Result<Option<Option<Reservation>>> {
+        let (history, writes) = (self.image.history(), std::slice::from_ref(write));
+        // Any other instant gives way if its old blocks turn out not to fit.
+        let mut must_save = history.has_stake() && history.is_chain_touched_by(writes);
         let parts = match write {
-            WriteOp::Zero { .. } => self.image.admit_zeroing(&write.bytes())?,
+            WriteOp::Zero { .. } => {
+                must_save = must_save && history.lacks_data_of(&self.image, write)?;
+                self.image.admit_zeroing(&write.bytes())?
+            }
             WriteOp::Data { .. } => {
-                if self.has_plenty_of_space(patience)?
-                    && let Some(reservation) = self.image.reserve_for(write.bytes())
-                {
-                    return Ok(Some(Some(reservation)));
+                if self.has_plenty_of_space(patience)? {
+                    if let Some(reservation) = self.image.reserve_for(write.bytes(), must_save) {
+                        return Ok(Some(Some(reservation)));
+                    }
+                    must_save &= history.reserve().makes_promises()
+                        || !self.admission.has_abundance.load(Ordering::Relaxed);
                 }
                 vec![write.bytes()]
             }
         };
+        if must_save && patience != Patience::Any {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         for part in parts {
             if !self.secure_blocks(part, patience)? {
                 return Ok(None);
             }
+        }
+        if must_save {
+            history.preserve_early(&self.image, writes, Room::Spare)?;
         }
         Ok(Some(None))
     }
@@ -205,12 +229,17 @@ impl Tracker {
         let batches_bytes = self.directory.limits().plenty_bytes();
         // Small writes may each take a whole unit, but never more than is reserved for them.
         let units_bytes = batches_bytes / BLOCK_BYTES * self.image.allocation_unit_bytes();
-        let needed_bytes =
-            units_bytes.min(batches_bytes + self.directory.reserve().held_bytes() / 2);
-        let has_plenty = self.directory.free_bytes()? >= needed_bytes;
-        self.admission
-            .has_plenty
-            .store(has_plenty, Ordering::Relaxed);
+        let reserve = self.directory.reserve();
+        let needed_bytes = units_bytes.min(batches_bytes + reserve.held_bytes() / 2);
+        let free_bytes = (self.directory.free_bytes()?).saturating_sub(reserve.claimed_bytes());
+        let Admission {
+            has_plenty,
+            has_abundance,
+            ..
+        } = &self.admission;
+        let is_abundant = free_bytes >= ABUNDANT_BYTES + reserve.headroom_bytes();
+        has_abundance.store(is_abundant, Ordering::Relaxed);
+        has_plenty.store(free_bytes >= needed_bytes, Ordering::Relaxed);
         Ok(())
     }
 }

@@ -13,6 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::sync::Notify;
 
 use super::Tracker;
+use crate::image::Room;
 use crate::storage::unblock;
 use crate::tracking::batch::Batch;
 
@@ -36,7 +37,11 @@ impl Tracker {
                 if saves.len() < SAVES_MAX {
                     let writes = self.pipeline.lock().take_staged_after(last, &mut taken);
                     let (image, has_writes) = (Arc::clone(&self.image), !writes.is_empty());
-                    let save = move || image.history().preserve_early(&image, &writes);
+                    let save = move || {
+                        image
+                            .history()
+                            .preserve_early(&image, &writes, Room::Reserve)
+                    };
                     saves.extend(has_writes.then(|| unblock(save)));
                 }
                 tokio::select! {

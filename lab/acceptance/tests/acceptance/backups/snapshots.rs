@@ -210,7 +210,7 @@ fn a_namesake_opens_no_snapshot_of_a_deleted_disk() -> Result<()> {
 }
 
 #[test]
-fn a_full_host_gives_up_its_oldest_snapshot_with_an_alert_and_fails_no_overwrite() -> Result<()> {
+fn a_full_host_keeps_its_snapshots_and_refuses_only_the_overwrites_that_need_room() -> Result<()> {
     if !have_root() {
         return Ok(());
     }
@@ -227,14 +227,30 @@ fn a_full_host_gives_up_its_oldest_snapshot_with_an_alert_and_fails_no_overwrite
                 known.push((name.to_owned(), disk.content()));
             }
             let exports = disk.snapshots_on("ash", &known)?;
+            disk.write([(0, MIB)].into_iter())?;
             cluster.node("ash").fill_file_system()?;
-            overwrite()?;
+            disk.write([(0, MIB)].into_iter())?;
+            // The first few may be acknowledged from the reserve, and must then land.
+            let mut pieces = 1..SIZE_BYTES / 2 / MIB;
+            let refusal = pieces.find_map(|piece| {
+                let before = disk.content();
+                let written = disk.write([(piece * MIB, MIB)].into_iter());
+                written
+                    .inspect_err(|_| drop(disk.content.replace(before)))
+                    .err()
+            });
+            let refusal = format!("{:#}", refusal.context("every overwrite was taken")?);
+            ensure!(refusal.to_lowercase().contains("space"), "{refusal}");
 
             wait_until("the alert", TIMEOUT, || {
-                Ok(cluster.alert_kinds()?.contains(&"snapshot_lost".to_owned()))
+                Ok(cluster.alert_kinds()?.contains(&"host_full".to_owned()))
             })?;
-            assert!(exports[0].read().is_err());
-            ensure!(exports[1].read().ok().is_none_or(|it| it == known[1].1));
+            for (export, (name, content)) in exports.iter().zip(&known) {
+                ensure!(export.read()? == *content, "{name} has changed");
+            }
+            disk.delete_snapshot("new")?;
+            disk.delete_snapshot("old")?;
+            wait_for("the deletions to make room", TIMEOUT, overwrite)?;
             let current = disk.connect()?.read(0, u32::try_from(MIB)?)?;
             ensure!(current == disk.content()[..index(MIB)]);
             Ok(())
