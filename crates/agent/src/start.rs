@@ -46,6 +46,8 @@ const ARRIVALS_FILE: &str = "arrivals.json";
 const DELETIONS_FILE: &str = "deletions.json";
 /// The longest pause between two attempts to ask whether the cluster admits this version.
 const ADMISSION_RETRY_MAX: Duration = Duration::from_millis(500);
+/// How long an agent that exits waits for the drive to take its list of guests. The next agent in this boot does not need that.
+const GUESTS_STORE_TIME: Duration = Duration::from_secs(2);
 
 /// Why the agent could not start. Each message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
@@ -253,6 +255,8 @@ pub async fn run(
         refusal = reporting => Err(Error::Refused(refusal)),
         () = &mut replay_due => Err(Error::Replay),
     };
+    // After a reboot, saved memory is refused unless the drive has its guest's stop.
+    (timeout(GUESTS_STORE_TIME, host.guest_list.seal()).await).ok();
     drop(services);
     let mut closing = std::pin::pin!(close_copies(&host, &opening));
     if !matches!(result, Err(Error::Replay)) {

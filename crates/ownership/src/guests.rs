@@ -55,6 +55,9 @@ pub struct Guest {
     /// Where its guest on vhost-user was last seen.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_stop: Option<LastStop>,
+    /// Whether that stop was stored by an agent which has served nobody since, so that no power cut can have brought it back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_sealed: bool,
     /// Whether its guest has booted here, or has been given a new device, and so relies on nothing from another host.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_booted: bool,
@@ -158,16 +161,24 @@ impl Guest {
         self.last_stop = Some(LastStop::Passed(position));
     }
 
-    /// Whether its guest was last seen to stop.
-    pub fn is_stopped(&self) -> bool {
-        matches!(self.last_stop, Some(LastStop::At(_)))
+    /// Notes that its agent serves nobody any more. Returns whether the guest stands at a stop.
+    pub fn seal(&mut self) -> bool {
+        self.is_sealed = matches!(self.last_stop, Some(LastStop::At(_)));
+        self.is_sealed
     }
 
-    /// Notes that its guest may have run on from that stop, unseen.
-    pub fn doubt_stop(&mut self) {
-        if let Some(LastStop::At(position)) = self.last_stop {
-            self.pass(position);
-        }
+    /// Notes that another agent may serve it. Returns whether it was sealed.
+    pub fn unseal(&mut self) -> bool {
+        std::mem::take(&mut self.is_sealed)
+    }
+
+    /// Notes that the latest news of its guest may have been lost. That may have begun, or run on from its stop.
+    pub fn lose_sight(&mut self) {
+        self.last_stop = match self.last_stop {
+            _ if self.is_sealed || self.has_left() => self.last_stop,
+            Some(LastStop::At(position)) => Some(LastStop::Passed(position)),
+            unstopped => unstopped.or(Some(LastStop::Left)),
+        };
     }
 
     /// Notes that its guest is no longer being served, as after a reset of its device.
@@ -412,6 +423,7 @@ impl Guests {
                 unwritten_since: None,
                 left_as_after: None,
                 last_stop: None,
+                is_sealed: false,
                 has_failed: false,
                 has_booted: false,
                 is_served: false,

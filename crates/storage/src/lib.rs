@@ -57,7 +57,7 @@ pub use failed_tries::FailedTries;
 pub use failed_tries::{PointKeeper, Stake};
 pub use limits::Limits;
 pub use local::{DriveWork, ImportedFile, LocalDirectory, OtherUsers, WorkCounter, sync_plain};
-pub use local::{HOLE_MAP_FILE, Mounting, cache_under, stopped_file_systems};
+pub use local::{HOLE_MAP_FILE, Mounting, SharedNote, cache_under, stopped_file_systems};
 pub use local::{forget_earlier_flushes, record_flushes, remove_orphaned_memory};
 pub use memory::{Mapping, Memory, Piece};
 pub use memory::{checked_word, free_memory};

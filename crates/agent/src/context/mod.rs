@@ -30,7 +30,7 @@ use links::Links;
 use parking_lot::Mutex;
 pub(crate) use record_cache::{CachedRecord, RecordCache};
 pub(crate) use registry::CasOutcome;
-pub(crate) use remembered::Remembered;
+pub(crate) use remembered::{Remembered, write_durably};
 use sessions::Sessions;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;

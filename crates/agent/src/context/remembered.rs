@@ -54,7 +54,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + Sync + 'static> Remember
                 loop {
                     let json = serde_json::to_vec(&*changes.borrow_and_update());
                     let target = path.clone();
-                    match unblock(move || write(&target, &json?)).await {
+                    match unblock(move || write_durably(&target, &json?)).await {
                         Ok(()) => break,
                         Err(error) => {
                             tracing::warn!(path = %path.display(), %error, "cannot store a file")
@@ -76,7 +76,7 @@ fn read<T: Default + DeserializeOwned>(path: &Path) -> io::Result<T> {
 }
 
 /// After a crash the file has either its old contents or its new ones.
-fn write(path: &Path, json: &[u8]) -> io::Result<()> {
+pub(crate) fn write_durably(path: &Path, json: &[u8]) -> io::Result<()> {
     let draft_path = path.with_extension("new");
     let mut draft = fs::File::create(&draft_path)?;
     draft.write_all(json)?;

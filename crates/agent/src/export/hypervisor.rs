@@ -284,15 +284,11 @@ impl tidewater_vhost::Disk for Hypervisor {
 
     async fn note_stop(&self, position: u64) {
         self.note(|guest| guest.stop(position));
-        let stored = self.presence.lock().as_ref().map(Presence::stop_stored);
-        if let Some(stored) = stored {
-            stored.await;
-        }
+        self.disk.host.guest_list.await_kept().await;
     }
 
     async fn outdate_stop(&self) {
-        let guests = &self.disk.host.guest_list;
-        guests.await_stops_outdated(self.disk.record().id).await;
+        self.disk.host.guest_list.await_kept().await;
     }
 
     fn note_passing(&self, position: u64) {

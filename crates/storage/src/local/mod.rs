@@ -37,7 +37,7 @@ pub use self::hole_map::HOLE_MAP_FILE;
 pub use self::imported::{ImportedFile, OtherUsers};
 pub use self::mounts::Mounting;
 pub(crate) use self::new_blocks::ListedWrite;
-pub use self::shared_memory::remove_orphaned_memory;
+pub use self::shared_memory::{SharedNote, remove_orphaned_memory};
 pub(crate) use self::spares::{SPARE_BYTES, Spares};
 pub use self::stops::stopped_file_systems;
 pub use self::work::{DriveWork, WorkCounter};

@@ -5,7 +5,7 @@
 
 use std::ffi::OsStr;
 use std::fs;
-use std::io;
+use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -23,6 +23,7 @@ use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
 use crate::{Mapping, Memory, Piece};
 
 pub(super) const DIRECTORY: &str = "/dev/shm";
+const NOTE_PREFIX: &str = "tidewater-guests-";
 /// The room for what [`describe_place`] returns.
 const PATH_BYTES: u64 = 4096;
 /// Write buffers leave this much for the record of flushes, without which a kill during a sync counts as a power
@@ -94,8 +95,55 @@ fn prefix_of(piece: Piece) -> &'static str {
 /// Frees the memory of the copies that were removed while no agent was running. It blocks.
 pub fn remove_orphaned_memory() {
     let uptime = (clock_gettime(ClockId::Monotonic).try_into()).expect("it is never negative");
-    for piece in Piece::ALL {
-        remove_orphans(Path::new(DIRECTORY), prefix_of(piece), uptime);
+    for prefix in Piece::ALL.map(prefix_of).into_iter().chain([NOTE_PREFIX]) {
+        remove_orphans(Path::new(DIRECTORY), prefix, uptime);
+    }
+}
+
+/// A few bytes that an agent leaves to the next one with the same data directory. Unlike a [`Memory`], it never looks at that
+/// directory again, so it works while the drive hangs or has been shut down.
+#[derive(Debug)]
+pub struct SharedNote {
+    path: PathBuf,
+    place: Vec<u8>,
+}
+
+impl SharedNote {
+    /// Returns the note of `directory`, whether or not that exists yet.
+    pub fn of(directory: &Path) -> io::Result<Self> {
+        let mut place = describe_place(directory)?;
+        place.resize(in_memory(PATH_BYTES), 0);
+        let path = Path::new(DIRECTORY).join(name_for(NOTE_PREFIX, directory)?);
+        Ok(Self { path, place })
+    }
+
+    /// Returns what was last written, unless that has been removed.
+    pub fn read(&self) -> io::Result<Option<Vec<u8>>> {
+        if !fs::symlink_metadata(&self.path).is_ok_and(|found| is_own(&found)) {
+            return Ok(None);
+        }
+        let mut all = Vec::new();
+        open_own(&self.path, false)?.read_to_end(&mut all)?;
+        Ok(Some(all.split_off(self.place.len().min(all.len()))))
+    }
+
+    /// Atomically replaces the note. After a failure there is none, so an outdated one is never read.
+    pub fn write(&self, note: &[u8]) -> io::Result<()> {
+        let draft = self.path.with_extension("new");
+        let written = open_own(&draft, true).and_then(|mut file| {
+            file.set_len(0)?;
+            file.write_all(&[&self.place, note].concat())?;
+            fs::rename(&draft, &self.path)
+        });
+        written.inspect_err(|_| {
+            fs::remove_file(&draft).ok();
+            self.remove();
+        })
+    }
+
+    /// Removes the note, if there is one.
+    pub fn remove(&self) {
+        fs::remove_file(&self.path).ok();
     }
 }
 

@@ -1,119 +1,73 @@
-//! Keeps this host's [`Guests`] in a file, so that an agent which restarts still knows whom it has fenced.
-//!
-//! The file is not synced. No local process outlasts a power cut, and a client on TCP that is missing from the file is
-//! taken to be still there. A power cut may bring back a stop from which the guest has run on, so after a reboot a stop
-//! counts only if its hypervisor had also hung up.
+//! The [`Guests`] of this host, which an agent that restarts must still know.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
-use parking_lot::Mutex;
-use tidewater_ownership::{DiskId, DiskName, Guest, Guests, Process, RunId};
-use tidewater_volume::unblock;
+use tidewater_ownership::{DiskId, DiskName, DiskRecord, Guest, Guests, HostName, LastStop, Process, RunId};
 use tokio::sync::watch;
-use tokio::time::timeout;
 
-use super::processes::{has_exited, is_of_earlier_boot};
-use super::resumptions::Resumptions;
-use super::{PATIENCE, attached_record};
+use super::attached_record;
+use super::guest_store::GuestStore;
+use super::processes::{has_exited, is_of_earlier_boot, is_older_than_agent};
 use crate::config::Config;
-use crate::context::Backoff;
 use crate::host::Host;
 
-/// The guests of this host, and those that its file has.
+/// The guests of this host.
 #[derive(Debug)]
 pub(crate) struct GuestList {
-    path: PathBuf,
-    guests: watch::Sender<Guests>,
-    stored: watch::Sender<Guests>,
-    /// The version that was last given to the drive, which may yet replace the stored one.
-    storing: Mutex<Guests>,
-    resumptions: Mutex<Resumptions>,
+    store: GuestStore,
 }
 
 impl GuestList {
     pub(crate) fn load(config: &Config) -> Self {
-        let path = config.data.join("runs.json");
-        let read = fs::read(&path).and_then(|json| Ok(serde_json::from_slice::<Guests>(&json)?));
-        let stored = read.unwrap_or_else(|error| {
-            if error.kind() != io::ErrorKind::NotFound {
-                tracing::warn!(path = %path.display(), %error, "cannot read the list of guests");
-            }
-            Guests::default()
-        });
-        let disks = stored.all().iter().map(|it| it.disk);
-        let resumptions = Resumptions::find(config.name.clone(), disks);
-        let mut guests = stored.clone();
-        for guest in guests.all_mut() {
-            let may_be_set_back = is_of_earlier_boot(guest.process) && !guest.has_left();
-            if may_be_set_back || resumptions.has(guest.disk) {
-                guest.doubt_stop();
-            }
-        }
-        Self {
-            path,
-            guests: watch::Sender::new(guests),
-            storing: stored.clone().into(),
-            stored: watch::Sender::new(stored),
-            resumptions: resumptions.into(),
-        }
+        let store = GuestStore::load(&config.data);
+        Self { store }
     }
 
     pub(super) fn borrow(&self) -> watch::Ref<'_, Guests> {
-        self.guests.borrow()
+        self.store.borrow()
     }
 
     pub(in crate::export) fn change(&self, change: impl FnOnce(&mut Guests)) {
-        self.guests.send_modify(change);
+        self.store.change(change);
     }
 
-    /// Waits until the file has all that is known of the guests of `disk`. A drive that fails must not keep a guest from a disk
-    /// elsewhere, so the wait is short. The disk's record names the process too, for as long as it is not fenced.
-    pub(super) async fn await_stored(&self, disk: DiskId) {
-        let of_disk = |guests: &Guests| {
-            Vec::from_iter((guests.all().iter().filter(|it| it.disk == disk)).cloned())
-        };
-        let mut stored = self.stored.subscribe();
-        let is_stored = |stored: &Guests| of_disk(stored) == of_disk(&self.borrow());
-        timeout(PATIENCE, stored.wait_for(is_stored)).await.ok();
+    /// Waits until the next agent would know all that this one knows now. That takes time only if `/dev/shm` is full.
+    pub(in crate::export) async fn await_kept(&self) {
+        self.store.await_kept().await;
     }
 
-    /// Waits until no successor would take a guest of `disk` for stopped that has run on. If the file is not replaced
-    /// as briefly, [`Resumptions`] sees to that.
-    pub(in crate::export) async fn await_stops_outdated(&self, disk: DiskId) {
-        let stopped = |guests: &Guests| {
-            let is_stopped = |it: &&Guest| it.disk == disk && it.is_stopped();
-            guests.all().iter().filter(is_stopped).count()
-        };
-        let mut stored = self.stored.subscribe();
-        let is_stored = |stored: &Guests| {
-            let storing = stopped(&self.storing.lock());
-            storing.max(stopped(stored)) <= stopped(&self.borrow())
-        };
-        while (timeout(PATIENCE, stored.wait_for(is_stored)).await).is_err() {
-            let noted = self.resumptions.lock().note(disk);
-            match noted {
-                // The note is removed once the list is next seen to be current.
-                Ok(()) => return self.change(|_| {}),
-                Err(error) => {
-                    tracing::warn!(%error, "a resumed guest waits, since that cannot be noted")
-                }
-            }
-        }
+    /// Stores the list for the last time, as the agent exits.
+    pub(crate) async fn seal(&self) {
+        self.store.seal().await;
     }
 
-    /// Returns the list if the file lacks some of it, and otherwise removes the notes that stood in for the file.
-    fn next_to_store(&self) -> Option<Guests> {
-        let stored = self.stored.borrow().clone();
-        let (mut resumptions, guests) = (self.resumptions.lock(), self.borrow());
-        self.storing.lock().clone_from(&guests);
-        if *guests == stored {
-            resumptions.clear();
-            return None;
-        }
-        Some(guests.clone())
+    /// Whether an earlier agent may have served a guest in `process`, and its note of that has been lost.
+    fn may_have_missed(&self, process: Process) -> bool {
+        is_of_earlier_boot(process)
+            || (self.store.was_lost() && (is_older_than_agent(process) || has_exited(process)))
+    }
+
+    /// Notes the processes that `record` names on this host.
+    pub(super) fn learn(&self, record: &DiskRecord, here: &HostName) {
+        self.change(|guests| {
+            guests.learn(record, here);
+            (guests.all_mut().iter_mut())
+                .filter(|it| it.disk == record.id && it.last_stop().is_none())
+                .filter(|it| self.may_have_missed(it.process))
+                .for_each(Guest::lose_sight);
+        });
+    }
+
+    /// Where the guest on vhost-user of `run` was last seen, if it may have had one.
+    pub(super) fn last_stop(
+        &self,
+        record: &DiskRecord,
+        run: RunId,
+        process: Process,
+    ) -> Option<LastStop> {
+        let if_unlisted = self.may_have_missed(process).then_some(LastStop::Left);
+        (self.borrow().get(record, run, process)).map_or(if_unlisted, Guest::last_stop)
     }
 
     /// The guests whose attachments this host does not have, each with whether it still has the disk's socket.
@@ -180,37 +134,8 @@ impl GuestList {
     }
 }
 
-/// Stores the list each time that it changes.
+/// Stores the list on the drive each time that it changes.
 pub(crate) async fn keep_guests_stored(host: Arc<Host>) {
-    let list = &host.guest_list;
-    let mut changes = list.guests.subscribe();
-    let mut backoff = Backoff::up_to(5 * PATIENCE);
-    loop {
-        changes.mark_unchanged();
-        let Some(guests) = list.next_to_store() else {
-            changes.changed().await.expect("the host keeps the sender");
-            continue;
-        };
-        let (own, json) = (Arc::clone(&host), serde_json::to_vec(&guests));
-        let storing = unblock(move || {
-            let json = json?;
-            (own.context.reserve).spend(0, || write(&own.guest_list.path, &json))
-        });
-        match storing.await {
-            Ok(()) => {
-                list.stored.send_replace(guests);
-                backoff = Backoff::up_to(5 * PATIENCE);
-            }
-            Err(error) => {
-                tracing::warn!(path = %list.path.display(), %error, "cannot store the list of guests");
-                backoff.pause().await;
-            }
-        }
-    }
-}
-
-fn write(path: &Path, json: &[u8]) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    fs::write(&draft, json)?;
-    fs::rename(draft, path)
+    let store = &host.guest_list.store;
+    store.keep_stored(&host.context.reserve).await;
 }

@@ -5,9 +5,9 @@
 //! [`tidewater_ownership::Guests`] decides who is let in.
 
 mod guest_list;
+mod guest_store;
 mod old_list;
 mod processes;
-mod resumptions;
 mod upkeep;
 
 use std::sync::Arc;
@@ -192,7 +192,7 @@ impl Runs {
             let record = self.cached_record(host).record;
             match self.try_entry(host, &record, way, process, is_follower) {
                 Ok(presence) => {
-                    host.guest_list.await_stored(record.id).await;
+                    host.guest_list.await_kept().await;
                     return Ok(presence);
                 }
                 // The next run would take the place of the last one's end, which says where its guest has stopped.
@@ -351,20 +351,6 @@ impl Presence {
             guests.get_mut(&record, user.run, user.process).map(change);
         });
         self.runs.changed.notify_one();
-    }
-
-    /// Ends once this host's file has the guest's stop, without which memory that is saved there would be refused.
-    /// A migration's pause is spared that wait, because its handover vouches for the memory.
-    pub(super) fn stop_stored(&self) -> impl Future<Output = ()> + use<> {
-        let (host, record) = (
-            Arc::clone(&self.host),
-            self.runs.cached_record(&self.host).record,
-        );
-        async move {
-            if record.attachments.successor().is_none() {
-                host.guest_list.await_stored(record.id).await;
-            }
-        }
     }
 
     /// Call this before a request over NBD runs.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_ownership::{Attachment, Change, DiskRecord, Guest};
+use tidewater_ownership::{Attachment, Change, DiskRecord};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -39,7 +39,7 @@ impl Runs {
         loop {
             let record = self.cached_record(&host).record;
             if !(learned.replace(Arc::clone(&record))).is_some_and(|it| Arc::ptr_eq(&it, &record)) {
-                (host.guest_list).change(|guests| guests.learn(&record, host.context.name()));
+                host.guest_list.learn(&record, host.context.name());
             }
             if let Some(change) = self.due_change(&host, &record) {
                 // The next round judges by the record, whatever the answer was.
@@ -75,8 +75,7 @@ impl Runs {
         let mut unconnected = self.unconnected(host, record);
         let ended = unconnected.find(|it| it.process().is_some_and(has_exited))?;
         let (run, process) = (ended.run(), ended.process()?);
-        let last_stop =
-            (host.guest_list.borrow().get(record, run, process)).and_then(Guest::last_stop);
+        let last_stop = host.guest_list.last_stop(record, run, process);
         let host = host.context.name().clone();
         Some(match last_stop {
             Some(last_stop) => Change::EndRunAt {
