@@ -157,11 +157,6 @@ The harmful twin is a guest that suspends to RAM after the loss and wakes. If no
 
 That proves nothing about a guest which had flushed everything, because such a guest has lost nothing whether it wakes or boots. Its errors are a trade. An agent can count the unflushed writes, and could keep that count in shared memory for its successor. One that had not restarted once served such a guest, and [that mechanism was removed](bugs/guest-that-sleeps-is-not-told-of-lost-writes.md) for one rule that an operator can predict.
 
-## A plain client that reconnects after a revert
-
-The harmless twin is the same tool, started anew at the same address. Both send the same bytes, since NBD's handshake carries only the export's name, and a plain export's name must always work.
-So whatever refuses one refuses the other. Nor can the revert wait for that client, because a dead agent's client may never come back. [One that is still connected](bugs/plain-client-outlasts-a-revert.md) is disconnected, and an attachment's name ends with the revert.
-
 ## Review 965
 
 The harmless twin is one client that opens a second connection, as NBD allows. TCP names no process, as in history 1.

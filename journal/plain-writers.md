@@ -20,36 +20,47 @@ Only the last was built. The others were judged from the code.
 
 ## The rule
 
-`ownership/plain_writer.rs` has it, and `ownership/tests/plain_writer.rs` tries every history of seven steps with two clients, broken sessions, attachments, and handoffs that succeed or fail.
+`ownership/plain_writer.rs` has it, and `ownership/tests/plain_writer.rs` tries every history of twelve steps, with two clients, an attachment, a revert and three faults.
 The owner gives a waiting address a random *ticket*, which any write from another address voids. The write is sent again with its ticket, and fails if that is void, so it never lands over a later one.
 The first design counted writes, and compared the count before the write was sent again. That [let it land late](bugs/waiting-write-lands-late.md), and [failed it at every handoff](bugs/handoff-fails-the-write-of-a-migrated-guest.md).
 
 A wait begins with the owner's first answer. A write that is held up before that cannot be told from one that was made later.
 
-A second client's first request makes the first client's agent [open a new session](newcomers.md). So a place that ended with its session would be free at just the wrong moment, and it is kept for 3 s instead.
-An agent whose client has gone says goodbye on the session, which ends the place at once. A place that a handoff has passed on is kept for its time even so.
-That time began anew at each handoff at first, and a write then waited for 40 s while the disk was handed to and fro. Only what is left of it is passed on now.
-A handoff's destination is told of the writer before the gate closes. Without that, the model finds two writers in three steps.
-
 This replaces no older mechanism. Stamps and the order of connections keep a dead client's write from a successor at the same address, which this rule lets in.
 
-## Cost and remainder
+## A stored writer
 
-A handoff of a disk with such a writer opens one more connection, before its pause. A tool that follows one at another address waits for up to two minutes if that one's machine has vanished while idle, behind an agent that forwards for it (`plain_writer_changes.py vanishes`).
-That agent does not know of the rival, and to probe every idle writer so sharply would disconnect guests that are only cut off for a moment.
-At first that was so for any writer that was cut off, which a test of dead guests found. Now the first rival makes the owner's kernel probe the writer's connections, and they end after 5 s of silence from then on.
-A forwarding agent that held a vanished guest's write still kept its place until TCP gave up on the probe, which `exports/dead_guests_write_lands_late.py hosts` found. It now gives the place up after 5 s without a sign of life, and keeps the guest's connection.
+At first the writer's place was only in the owner's memory. It lingered for 3 s without a session, and crossed a handoff in a message that could be lost. Testers [got a second writer past it](bugs/second-plain-writer-passes-the-first.md) in seven ways.
 
-The place is kept only in memory. After a restart of the owner's agent or a failover, or once the writer's host has had no session for 3 s, the address that comes first gets it, and the other waits. Two clients at one address both write.
-Until `upgrade finish`, the rule covers only clients of the owner's own agent, and raises no alert. A guest therefore belongs on an attachment.
+| where to keep the writer | verdict |
+| --- | --- |
+| In the disk's record | Each tool would need a controller, and would cost the registry two changes. |
+| Among the attachments, which are stored and replicated already | Only the registry adds to those. A copy whose list is ahead of the record calls for a roll call. |
+| With the client's own agent | The revert must know of it just when that agent is dead. |
+| In the cutover message | The standby needs it too, so a message of its own is needed anyway. A handoff that waits for that message's answer is as safe, and keeps the sync out of its pause. |
+| **In a file of the copy, sent to standbys and destinations** | Chosen. |
+
+The note lists connections, and not only an address. An address alone cannot say whether the client that now writes is the one that has lost the disk meanwhile, nor whether all its connections have been closed.
+Each connection's agent says farewell until some owner has heard it. A goodbye on the session was lost whenever the disk was between owners, which would now keep a revert back for good.
+
+Only a reply that promises durability waits for the note. Holding the first write itself was the first plan, but a write that is only staged must not begin to depend on the drive. A client that reconnects by itself has all its writes made durable, so it is always covered.
+If the drive refuses the note, the client goes on, and the note is tried again. Its agent names the connection to every later owner, so a rival could get in only after a second fault, and the first client would then get errors unless that rival had already left.
+
+Silence is no evidence, so a writer that is out of reach for 5 s is not forgotten but *ousted*. All its later requests fail. Each owner counts those 5 s anew.
 
 ## Handoffs in quick succession
 
-`plain_writers_take_turns.py` hands its disk over about eight times a second, and failed in two whole runs of the suite in a row, with EIO for a write that had waited. More plays showed three things.
+`plain_writers_take_turns.py` hands its disk over about eight times a second, and failed now and then under load, in two ways. Both came from the 3 s for which a place lingered.
 
-- **Under load it still fails now and then.** One of eight plays beside the suite got EIO. One of 24 on starved cores had a write land while the first client was connected.
-  That client's agent makes a route at most every 250 ms, so it has probably missed every owner for 3 s. The logs do not show that.
-- **The EIO has no proved cause.** A source that gave up on passing the tickets was one, and is fixed. A write whose first answer a handoff had cut off also failed at the next owner's refusal.
-  It now waits, if that refusal comes within 3 s, in which its own place cannot have lapsed. A first version had no such limit, and a review found that it could land twice around another's write.
-  None of 48 later plays got EIO, but none took that path either, so the change is only reasoned. Both ways to an EIO are now logged.
-- **On an idle machine each turn takes 17 s,** and not 3. An inherited place's time runs only from the first look at it, and most of these owners have none before they hand over.
+- **A write landed while the first client was connected.** That client's agent makes a route at most every 250 ms, so it could miss every owner for 3 s, and each owner passed on only the rest of that time.
+- **A write that had waited got EIO.** If a handoff cut its answer off, and the next refusal came more than 3 s later, it could have landed and lost its place since. A connection that has lost its place is now told so, and a mere refusal means that it may wait.
+  The model found a second way: a copy that won two epochs with no question in between voided its tickets.
+
+No log of a failed play shows which of these it met.
+
+## Cost and remainder
+
+A connection costs one sync of a small file, and one handshake with each sync standby, at its first flush. Its end costs as much in the background. A handoff opens one more connection before its pause, if a plain client has ever written the disk.
+A rival waits 5 s for a writer whose agent is out of reach, where it waited 3 s or not at all.
+
+Two clients at one address both write. An owner that is rebuilt from its standby does not get the note back, so it knows only the writers that are still connected. Until `upgrade finish` no standby has the note. A guest therefore belongs on an attachment.

@@ -7,8 +7,12 @@ When the agent ran again it found the tool a new route, and the tool wrote from 
 
 **Cause.** A revert fences attachments, and a plain export has none.
 
-**Fix.** Each plain connection keeps the count of reverts at which it was opened, and is disconnected once the owner's is higher. The owner checks that at each request, and tells the count to an agent that opens a route.
-So it needs no controller. Ending the write session would have needed no new message, but that takes a new epoch in the middle of a revert, whose end rests on its epoch.
-The first fix took the count at the first request, and an independent test wrote through a connection that had been idle until then.
+A model that tested clients then showed the same with QEMU, which reconnects by itself after one restart of an agent.
 
-**Test.** `plain_client_outlasts_a_revert.py cut-off`. Its case `reconnects` [cannot be fixed](../limits.md#a-plain-client-that-reconnects-after-a-revert).
+**Fix.** Each plain connection has [a number](plain-write-lands-after-a-guest-or-a-revert.md), which a revert outdates. It then gets errors. A first fix disconnected it instead, which only makes QEMU come back as a new client.
+That fix called the client that reconnects a limit, since it sends the same bytes as a new one. But the revert can wait for it. The owner now [stores who has written](../plain-writers.md#a-stored-writer), and a revert is refused until that client has closed its connections.
+One that is ordered in the same moment is called off. If the client has gone unseen, an operator says so by attaching the disk.
+
+**Test.** Both cases of `plain_client_outlasts_a_revert.py`, which used to expect that the revert goes through, and the model in `ownership/tests/plain_writer.rs`.
+
+**Cost.** A revert takes one more command after a writer was lost with its agent, or after a QEMU on TCP was killed. A client that has only read, loses its connection and reconnects after a revert is still not noticed.

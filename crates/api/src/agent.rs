@@ -611,6 +611,9 @@ pub struct CopyReport {
     /// Whether this owner has a standby that is in sync, and has yet to store those attachments.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub standby_lacks_attachments: bool,
+    /// The client that has written through a plain export, and has not closed its connections.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plain_writer: Option<PlainClient>,
     /// Whether the copy is a replica that may match no state which the disk ever had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_incomplete: bool,

@@ -7,6 +7,8 @@
 //!
 //! A run is stored in the same way before any of its requests is served. So a registry that is restored
 //! learns from the copies of every run that may have touched the disk.
+//!
+//! A plain client has no attachment. Its connection gets a [`PlainNumber`] instead, which the next attachment or revert outdates.
 
 use serde::{Deserialize, Serialize};
 
@@ -31,13 +33,44 @@ pub enum Requester {
     /// The owner itself, for the revert with this [count](crate::Revert::count). No peer can send it.
     #[serde(skip)]
     Revert(u32),
+    /// The same as `Plain`, for a connection that was opened under this number. A peer sends the number apart.
+    #[serde(skip)]
+    Numbered(PlainNumber),
+}
+
+/// What had happened to a disk when a connection to a plain export was opened. All of that is stored with its copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PlainNumber {
+    /// The connection writes until the attachment after this one. It never does if the disk was attached or being reverted.
+    issued: Option<AttachmentNumber>,
+    /// It is served until the revert after the one with this count.
+    reverts: u32,
+}
+
+impl Attachments {
+    /// The number for a connection to a plain export that is opened now.
+    pub fn plain_number(&self) -> PlainNumber {
+        PlainNumber {
+            issued: self.takes_plain_writes().then_some(self.issued()),
+            reverts: self.revert().map_or(0, |it| it.count),
+        }
+    }
+
+    fn takes_plain_writes(&self) -> bool {
+        self.live().is_empty() && self.reverting().is_none()
+    }
 }
 
 impl Requester {
+    /// Whether this is a client of a plain export.
+    fn is_plain(self) -> bool {
+        matches!(self, Self::Plain | Self::Numbered(_))
+    }
+
     /// The attachment through which the requests come, if any.
     pub fn attachment(self) -> Option<AttachmentNumber> {
         match self {
-            Self::Plain | Self::Revert(_) => None,
+            Self::Plain | Self::Numbered(_) | Self::Revert(_) => None,
             Self::Attached(number) => Some(number),
             Self::Run(run) => Some(run.attachment),
         }
@@ -76,7 +109,7 @@ pub enum Admission {
     Wait,
     /// Refuse this write, because it came through a plain export and the disk is attached.
     ReadOnly,
-    /// Refuse this request, and every later one from the same requester.
+    /// Refuse this request, and every later one of its kind from the same requester.
     Fenced,
 }
 
@@ -122,8 +155,11 @@ impl GuestFence {
     /// Whether [`GuestFence::admit`] would refuse such a request now.
     pub fn refuses(&self, requester: Requester, is_write: bool) -> bool {
         match requester {
-            Requester::Plain => {
-                is_write && (!self.known.live().is_empty() || self.known.reverting().is_some())
+            Requester::Plain => is_write && !self.known.takes_plain_writes(),
+            Requester::Numbered(own) => {
+                let now = self.known.plain_number();
+                own.reverts < now.reverts
+                    || (is_write && (now.issued.is_none() || own.issued < now.issued))
             }
             Requester::Revert(count) => (self.known.revert())
                 .is_some_and(|it| (it.count, it.stage) > (count, RevertStage::Begun)),
@@ -138,8 +174,9 @@ impl GuestFence {
     /// Decides one request.
     pub fn admit(&mut self, requester: Requester, access: Access) -> Admission {
         let is_write = access == Access::Write;
+        let is_read_only = is_write && requester.is_plain() && !self.known.takes_plain_writes();
         let is_due = match (requester.attachment(), self.refuses(requester, is_write)) {
-            (_, true) if requester == Requester::Plain => return Admission::ReadOnly,
+            (_, true) if is_read_only => return Admission::ReadOnly,
             (_, true) => return Admission::Fenced,
             _ if let Requester::Revert(count) = requester => {
                 (self.enforced.revert()).is_some_and(|it| {

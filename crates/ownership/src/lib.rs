@@ -52,14 +52,15 @@ mod serial;
 mod snapshots;
 mod tail;
 mod write_session;
+mod writer_note;
 
 pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments, Entry};
 pub use backups::{BACKUPS_MAX, Backup, BackupChange, BackupState, VmBackup};
 pub use change::Change;
 pub use common_point::{Cut, PINS_MAX, PinTable, UNIT_DISKS_MAX};
-pub use connection_order::{ConnectionNumber, ConnectionOrder};
+pub use connection_order::{BegunWrite, ConnectionNumber, ConnectionOrder};
 pub use gaps::Gaps;
-pub use guest_fence::{Access, Admission, GuestFence, Requester};
+pub use guest_fence::{Access, Admission, GuestFence, PlainNumber, Requester};
 pub use guests::{Goodbye, Guest, Guests, Way};
 pub use ids::{
     BackupId, BackupName, BadName, CopyId, CutId, DiskId, DiskName, DriveId, Epoch, HostName,
@@ -76,7 +77,8 @@ pub use memory::{InvalidResumeName, LastStop, Reliance, ResumeName};
 pub use name_reuse::{name_freed_at, with_name_freed_at};
 pub use newcomers::{Newcomers, Stamp, Stamps};
 pub use plain_writer::{
-    ClientAddress, PlainClient, PlainPeriod, PlainWriter, Rivalry, Ticket, Tickets, WRITER_LINGER,
+    ClientAddress, Place, PlainClient, PlainPeriod, PlainWriter, Rivalry, Seating, Ticket, Tickets,
+    WRITER_SILENCE_MAX,
 };
 pub use provisioning::Provisioning;
 pub use record::{
@@ -94,3 +96,4 @@ pub use serial::{with_former_serial, with_own_serial};
 pub use snapshots::{SNAPSHOTS_MAX, Snapshot, SnapshotChange, SnapshotReport, Snapshots};
 pub use tail::TailTrust;
 pub use write_session::{InvalidWriteSession, WriteSession};
+pub use writer_note::{ConnectionId, PlainConnection, WriterNote};

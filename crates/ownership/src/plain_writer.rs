@@ -1,13 +1,14 @@
 //! Lets one address at a time write through a disk's plain exports.
 //!
-//! Invariant: while a client that has written is connected, no write from another address is let in. A write that has
-//! waited is let in only if no other address has written since its wait began.
+//! Invariant: a connection that has written is served only as long as no other address has. A write that has waited is let
+//! in only if no other address has written since its wait began.
 //!
 //! Say that a VM at 10.0.0.5 has written, and is booted a second time at 10.0.0.6. The owner refuses that one's write, and
 //! its agent gets a [`Ticket`]. Once the first VM has gone, the write is sent again with the ticket. Any write from another
-//! address has voided that, so the second VM's write fails instead of landing on top. A client's connection to the owner may
-//! be made anew at any time, so its place *lingers* for a moment. A handoff's destination is told of the place beforehand,
-//! and gets the tickets once the source's gate has closed.
+//! address has voided that, so the second VM's write fails instead of landing on top.
+//!
+//! The writer's connections are in a [`WriterNote`], which outlasts the owner. Each also has a *seat* at the present owner,
+//! for as long as its route lasts. If none has had one for some time, a rival takes the disk, and they get only errors.
 
 use std::fmt;
 use std::net::IpAddr;
@@ -17,10 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachments::AttachmentNumber;
 use crate::ids::{Epoch, HostName};
+use crate::writer_note::{ConnectionId, PlainConnection, WriterNote};
 
-/// How long a writer's place is kept for an agent that connects again. That takes two handshakes, and a pause of at
-/// most 250 ms. It is a judgement.
-pub const WRITER_LINGER: Duration = Duration::from_secs(3);
+/// A writer that another client waits for loses the disk once it has been out of reach for this long. Each owner counts
+/// anew. It is a judgement, and a writer that is only slow gets errors, but never the other's data.
+pub const WRITER_SILENCE_MAX: Duration = Duration::from_secs(5);
 
 /// A handoff passes on the tickets that were asked for within this time, since that lengthens its pause. It is a judgement.
 const WAITER_SILENCE_MAX: Duration = Duration::from_secs(60);
@@ -29,7 +31,7 @@ const WAITER_SILENCE_MAX: Duration = Duration::from_secs(60);
 const WAITERS_MAX: usize = 64;
 
 /// Where a client of a plain export is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ClientAddress {
     /// It has come over the network.
     Ip(IpAddr),
@@ -38,7 +40,7 @@ pub enum ClientAddress {
 }
 
 /// A client of a plain export.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PlainClient {
     /// All clients at one address count as one.
     pub address: ClientAddress,
@@ -58,11 +60,11 @@ impl fmt::Display for PlainClient {
 }
 
 /// A random number that is valid for one address, until a client at another has written or may have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
 /// A period in which one agent sees every write to a disk, and none comes through an attachment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PlainPeriod {
     /// The epoch that the agent's copy has won.
     pub epoch: Epoch,
@@ -71,7 +73,7 @@ pub struct PlainPeriod {
 }
 
 /// What an owner tells a client whose write it has refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Rivalry {
     /// Whether another address has the right to write.
     pub is_taken: bool,
@@ -80,73 +82,139 @@ pub struct Rivalry {
 }
 
 /// The tickets that were valid as a handoff's source stopped serving.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tickets {
     ended: PlainPeriod,
     valid: Vec<(ClientAddress, Ticket)>,
 }
 
-/// Who may write, as one host knows it. It does no I/O.
-#[derive(Clone, Debug, Default)]
+/// A connection that wants to write, or that has written and has found a new route.
+#[derive(Clone, Copy, Debug)]
+pub struct Place<'a> {
+    /// The connection.
+    pub connection: &'a PlainConnection,
+    /// Whether any owner has taken a write of it.
+    pub has_written: bool,
+    /// Whether it has a seat for its present route.
+    pub is_seated: bool,
+    /// The ticket of the writes that have waited.
+    pub ticket: Option<Ticket>,
+}
+
+/// What becomes of a [`Place`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seating {
+    /// It may write, and has a seat until it calls [`PlainWriter::rise`].
+    Seated,
+    /// Another address has the right to write, or has voided the ticket.
+    Taken,
+    /// It has lost the disk for good.
+    Barred,
+    /// Its address has too many connections.
+    Full,
+}
+
+/// Who may write, as one copy knows it. It does no I/O.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct PlainWriter {
-    place: Option<Place>,
+    note: WriterNote,
+    seats: Vec<PlainConnection>,
+    /// Since when this owner has seen the writer without a seat.
+    absent_since: Option<Instant>,
     /// The one that has asked last comes last.
     waiters: Vec<Waiter>,
     /// The period in which their tickets are valid.
     period: PlainPeriod,
-    /// Whether its epoch has no more writes, so that the tickets are valid in the next one too.
-    has_ended: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Waiter {
     address: ClientAddress,
     ticket: Ticket,
     asked_at: Instant,
 }
 
-#[derive(Clone, Debug)]
-struct Place {
-    client: PlainClient,
-    /// How many of its connections have written, and are open.
-    connections: usize,
-    /// The place is kept until then, even with no connection. For one that is inherited, that is set by the first look.
-    kept_until: Option<Instant>,
-    /// For how long after that look.
-    inherited: Duration,
-}
-
 impl PlainWriter {
-    fn place(&mut self, now: Instant) -> Option<&mut Place> {
-        (self.place).take_if(|it| {
-            *it.kept_until.get_or_insert(now + it.inherited) <= now && it.connections == 0
-        });
-        self.place.as_mut()
-    }
-
-    fn vacant_place(client: PlainClient, kept_until: Option<Instant>) -> Place {
-        Place {
-            client,
-            connections: 0,
-            kept_until,
-            inherited: Duration::ZERO,
+    /// The state of a copy that has just been opened, with the note that it last stored.
+    pub fn new(note: WriterNote) -> Self {
+        Self {
+            note,
+            ..Self::default()
         }
     }
 
-    /// The client that has the right to write, and whether it is connected.
-    pub fn writer(&mut self, now: Instant) -> Option<(&PlainClient, bool)> {
-        self.place(now).map(|it| (&it.client, it.connections > 0))
+    /// What the copy must store, and give to those that may own the disk next.
+    pub fn note(&self) -> &WriterNote {
+        &self.note
     }
 
-    /// Lets a connection of `client` write until it calls [`Self::leave`]. Returns false if another address has that right.
+    /// The client that has the right to write, even if it has no seat just now.
+    pub fn holder(&self) -> Option<PlainClient> {
+        self.note.holder()
+    }
+
+    /// That client, if it has a seat.
+    pub fn seated(&self) -> Option<&PlainClient> {
+        Some(&self.seats.iter().find(|it| self.note.lists(it))?.client)
+    }
+
+    /// Whether `connection`, which has a seat, may write with no further call.
+    pub fn is_alone(&self, connection: &PlainConnection) -> bool {
+        self.waiters.is_empty() && self.note.lists(connection)
+    }
+
+    /// Whether `connection`, which has written, may not even read any more.
+    pub fn bars(&self, connection: &PlainConnection) -> bool {
+        self.note.bars(connection, true)
+    }
+
+    fn is_taken(&mut self, client: &PlainClient, now: Instant) -> bool {
+        let Some(holder) = self.holder().filter(|it| it.address != client.address) else {
+            return false;
+        };
+        let is_machine = |it: &PlainClient| matches!(it.address, ClientAddress::Machine(_));
+        let has_rebooted =
+            holder.through == client.through && is_machine(&holder) && is_machine(client);
+        self.seated().is_some()
+            || (!has_rebooted && now < *self.absent_since.get_or_insert(now) + WRITER_SILENCE_MAX)
+    }
+
+    /// Gives a connection a seat, if it may write. The gate must not be one that refuses its writes.
     #[must_use]
-    pub fn join(&mut self, client: &PlainClient, now: Instant) -> bool {
-        self.place(now);
-        let vacant = Self::vacant_place(client.clone(), Some(now));
-        let place = self.place.get_or_insert(vacant);
-        let is_own = place.client.address == client.address;
-        place.connections += usize::from(is_own);
-        is_own
+    pub fn sit(&mut self, place: Place<'_>, period: PlainPeriod, now: Instant) -> Seating {
+        self.enter(period);
+        let (connection, epoch) = (place.connection, period.epoch);
+        if self.note.bars(connection, place.has_written) {
+            self.note.revise(epoch, |it| it.oust(connection.id));
+            return Seating::Barred;
+        }
+        let address = connection.client.address;
+        let is_valid =
+            |own| (self.waiters.iter()).any(|it| (it.address, it.ticket) == (address, own));
+        if !place.ticket.is_none_or(is_valid) || self.is_taken(&connection.client, now) {
+            return Seating::Taken;
+        }
+        if !self.note.lists(connection) {
+            self.forget_unnamed(connection, epoch);
+            if !(self.note).revise(epoch, |it| it.add(connection, period.issued)) {
+                return Seating::Full;
+            }
+        }
+        self.seats
+            .extend((!place.is_seated).then(|| connection.clone()));
+        self.absent_since = None;
+        Seating::Seated
+    }
+
+    /// Forgets the connections that the host of `named` has had before it began to name them, unless one has a seat.
+    fn forget_unnamed(&mut self, named: &PlainConnection, epoch: Epoch) {
+        let unnamed = PlainConnection {
+            id: ConnectionId::UNNAMED,
+            ..named.clone()
+        };
+        if !self.seats.contains(&unnamed) {
+            self.note.revise(epoch, |it| it.remove(&unnamed, true));
+        }
     }
 
     /// Call this before each write from `address`.
@@ -154,59 +222,73 @@ impl PlainWriter {
         self.waiters.retain(|it| it.address == address);
     }
 
-    /// Notes the end of a connection that has joined. It `may_return` if it was only another agent's way to this one.
-    pub fn leave(&mut self, may_return: bool, now: Instant) {
-        let place = self.place.as_mut().expect("a connection keeps its place");
-        place.connections -= 1;
-        if may_return {
-            place.kept_until = Some(now + WRITER_LINGER);
+    /// Notes the end of the route for which `connection` has a seat.
+    pub fn rise(&mut self, connection: &PlainConnection, now: Instant) {
+        let seat = self.seats.iter().position(|it| it == connection);
+        self.seats.remove(seat.expect("only who has sat can rise"));
+        if self.note.lists(connection) && self.seated().is_none() {
+            self.absent_since = Some(now);
         }
     }
 
-    /// The writer that a handoff's destination must keep a place for, and for how long. A place that only lingers gets no
-    /// more time, or handoffs in quick succession would keep it for ever.
-    pub fn bequeath(&mut self, now: Instant) -> Option<(PlainClient, Duration)> {
-        let place = self.place(now)?;
-        let until = place.kept_until.filter(|_| place.connections == 0);
-        Some((
-            place.client.clone(),
-            until.map_or(WRITER_LINGER, |it| it - now),
-        ))
+    /// Notes that `connection` has ended, and whether its client `has_closed` it. The gate must be open.
+    pub fn farewell(
+        &mut self,
+        connection: &PlainConnection,
+        has_closed: bool,
+        period: PlainPeriod,
+    ) {
+        self.forget_unnamed(connection, period.epoch);
+        if connection.id != ConnectionId::UNNAMED {
+            (self.note).revise(period.epoch, |it| it.remove(connection, has_closed));
+        }
     }
 
-    /// Takes what [`Self::bequeath`] has returned.
-    pub fn inherit(&mut self, client: PlainClient, time: Duration) {
-        let place = match &mut self.place {
-            Some(place) if place.client.address == client.address => place,
-            Some(place) if place.connections > 0 => return,
-            vacant => vacant.insert(Self::vacant_place(client, None)),
-        };
-        (place.kept_until, place.inherited) = (None, time.min(WRITER_LINGER));
+    /// The note that this owner, which has `won` an epoch, sends to a replica.
+    pub fn bequeath(&self, won: Epoch) -> WriterNote {
+        self.note.sent_in(won)
     }
 
-    /// Voids the tickets, unless this host has seen or inherited all that has happened before `period`.
-    fn enter(&mut self, period: PlainPeriod) {
+    /// Takes what [`Self::bequeath`] has returned, unless this copy has a later note, or has `won` a later epoch.
+    #[must_use]
+    pub fn inherit(&mut self, note: WriterNote, won: Epoch) -> bool {
+        let is_later = note.replaces(&self.note, won);
+        if is_later {
+            self.note = note;
+        }
+        is_later
+    }
+
+    /// Takes the writer that the source of a handoff has named in version 12.
+    pub fn inherit_unnamed(&mut self, connection: &PlainConnection, period: PlainPeriod) {
+        if !self.note.lists(connection) {
+            (self.note).revise(period.epoch, |it| it.add(connection, period.issued));
+        }
+    }
+
+    /// Voids the tickets, unless this copy has seen or inherited all that has happened before `period`. No other copy can have
+    /// served between two consecutive epochs, so call this for each epoch that the copy wins.
+    pub fn enter(&mut self, period: PlainPeriod) {
         if period == self.period {
             return;
         }
-        let follows =
-            period.epoch == self.period.epoch.next() && period.issued == self.period.issued;
-        if !(self.has_ended && follows) {
+        if (period.epoch, period.issued) != (self.period.epoch.next(), self.period.issued) {
             self.waiters.clear();
         }
-        (self.period, self.has_ended) = (period, false);
+        (self.note).revise(period.epoch, |it| it.note_attachments(period.issued));
+        (self.period, self.absent_since) = (period, None);
     }
 
-    /// What keeps a client at `address` from writing. The gate must be open. The client gets the `fresh` ticket if it has
-    /// no valid one.
+    /// What keeps `client` from writing. The gate must be open. The client gets the `fresh` ticket if it has no valid one.
     pub fn rivalry(
         &mut self,
-        address: ClientAddress,
+        client: &PlainClient,
         period: PlainPeriod,
         fresh: Ticket,
         now: Instant,
     ) -> Rivalry {
         self.enter(period);
+        let address = client.address;
         let known = self.waiters.iter().position(|it| it.address == address);
         let ticket = known.map_or(fresh, |index| self.waiters.remove(index).ticket);
         if self.waiters.len() >= WAITERS_MAX {
@@ -217,30 +299,23 @@ impl PlainWriter {
             ticket,
             asked_at: now,
         });
-        let is_taken = (self.place(now)).is_some_and(|it| it.client.address != address);
+        let is_taken = self.is_taken(client, now);
         Rivalry { is_taken, ticket }
-    }
-
-    /// Whether a write from `address` that has waited with `ticket` may go on to [`Self::join`].
-    #[must_use]
-    pub fn honours(&mut self, address: ClientAddress, ticket: Ticket, period: PlainPeriod) -> bool {
-        self.enter(period);
-        (self.waiters.iter()).any(|it| (it.address, it.ticket) == (address, ticket))
     }
 
     fn recent_waiters(&self, now: Instant) -> impl Iterator<Item = &Waiter> {
         (self.waiters.iter()).filter(move |it| now < it.asked_at + WAITER_SILENCE_MAX)
     }
 
-    /// Whether an address may be waiting to write.
-    pub fn has_waiters(&self, now: Instant) -> bool {
-        self.recent_waiters(now).next().is_some()
+    /// Whether a client at another address may be waiting for the writer at `address`.
+    pub fn has_rival(&self, address: ClientAddress, now: Instant) -> bool {
+        self.holder().is_some_and(|it| it.address == address)
+            && self.recent_waiters(now).any(|it| it.address != address)
     }
 
-    /// Notes that the gate has closed for good in `period`. Returns what the handoff's destination needs, if anything.
+    /// Notes that the gate has closed for good in `period`. Returns the tickets that the handoff's destination needs, if any.
     pub fn end(&mut self, period: PlainPeriod, now: Instant) -> Option<Tickets> {
         self.enter(period);
-        self.has_ended = true;
         let recent = self.recent_waiters(now);
         let valid: Vec<_> = recent.map(|it| (it.address, it.ticket)).collect();
         (!valid.is_empty()).then_some(Tickets {
@@ -249,17 +324,17 @@ impl PlainWriter {
         })
     }
 
-    /// Takes what [`Self::end`] has returned. That comes too late if this host's copy has `won` a later epoch.
-    pub fn inherit_tickets(&mut self, tickets: Tickets, won: Epoch, now: Instant) {
-        if won > tickets.ended.epoch {
+    /// Takes what [`Self::end`] has returned. That comes too late if this copy has `won` a later epoch.
+    pub fn inherit_tickets(&mut self, tickets: &Tickets, won: Epoch, now: Instant) {
+        if won > tickets.ended.epoch || self.period.epoch > tickets.ended.epoch {
             return;
         }
-        let waiter = |(address, ticket)| Waiter {
+        let waiter = |&(address, ticket)| Waiter {
             address,
             ticket,
             asked_at: now,
         };
-        self.waiters = (tickets.valid.into_iter().take(WAITERS_MAX).map(waiter)).collect();
-        (self.period, self.has_ended) = (tickets.ended, true);
+        self.waiters = (tickets.valid.iter().take(WAITERS_MAX).map(waiter)).collect();
+        self.period = tickets.ended;
     }
 }

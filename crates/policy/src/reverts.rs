@@ -9,8 +9,8 @@ use tidewater_api::{BackupSubject, NamedSnapshot};
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{
-    Change, CopyLocation, DiskId, DiskRecord, REVERT_ROOM_BYTES, Revert, RevertChange, RevertId,
-    RevertStage, Snapshot,
+    Change, CopyLocation, DiskId, DiskRecord, PlainClient, REVERT_ROOM_BYTES, Revert, RevertChange,
+    RevertId, RevertStage, Snapshot,
 };
 
 use crate::changes::random_id;
@@ -55,6 +55,13 @@ fn expect_possible(cluster: &Cluster, record: &DiskRecord, snapshot: &Snapshot) 
     if let Some(host) = hosts.find(|host| has_guest(cluster, record, host)) {
         return refuse(format!("a guest on {host} is using it. Stop that first"));
     }
+    if let Some(client) = plain_writer(cluster, record) {
+        let host = &record.owner.host;
+        return refuse(format!(
+            "{client} has written through a plain export, and has not closed its connection. It could come back with an \
+             outdated cache. Make sure that it has ended, and then run `tidewater disk attach {disk} --host {host}`"
+        ));
+    }
     if capacity::spare_bytes(cluster, &record.owner).is_some_and(|it| it < REVERT_ROOM_BYTES) {
         let host = &record.owner.host;
         return refuse(format!(
@@ -82,6 +89,13 @@ fn expect_possible(cluster: &Cluster, record: &DiskRecord, snapshot: &Snapshot) 
     Ok(())
 }
 
+/// The client that has written through a plain export of the disk, and may come back.
+pub fn plain_writer<'a>(cluster: &'a Cluster, record: &DiskRecord) -> Option<&'a PlainClient> {
+    let owner = cluster.copy_report(&record.owner)?;
+    let is_attached_since = owner.attachments.issued() < record.attachments.issued();
+    owner.plain_writer.as_ref().filter(|_| !is_attached_since)
+}
+
 /// Whether the standby `at` is up, and has a recovery point.
 fn is_following(cluster: &Cluster, at: &CopyLocation) -> bool {
     cluster.is_up(&at.host)
@@ -107,7 +121,12 @@ pub(crate) fn decide(cluster: &Cluster, record: &Versioned<DiskRecord>) -> Optio
             .revert()
             .is_some_and(|it| it.has_acted_on(id))
     };
-    let may_begin = ordered_in == record.generation || all.iter().any(|it| has_acted(it));
+    // A plain client may have begun to write just before its owner heard of the order.
+    let is_unwritten = all
+        .iter()
+        .all(|it| waiting(it).is_none() || plain_writer(cluster, it).is_none());
+    let may_begin =
+        (ordered_in == record.generation && is_unwritten) || all.iter().any(|it| has_acted(it));
     let is_stored = |it: &DiskRecord| {
         let stored = cluster
             .copy_report(&it.owner)
@@ -180,7 +199,7 @@ pub fn outcome(cluster: &Cluster, (id, disks): &Ordered) -> Option<ApiResult<()>
     (!is_open).then(|| match failed.is_empty() {
         true => Ok(()),
         false => Err(ApiError::conflict(format!(
-            "the revert of {} was replaced, given up, or called off by a restart of the controllers. Run the command again",
+            "the revert of {} was replaced, given up, or called off by a new client or a restart of the controllers. Run the command again",
             failed.join(", ")
         ))),
     })

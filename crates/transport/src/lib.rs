@@ -45,7 +45,7 @@ pub use gauge::{Gauge, PathCounters};
 pub use half_open::reset_half_open;
 pub use handshake_limiter::HandshakeLimiter;
 pub use identity::{Identity, InvalidSerial, Role, Serial, UnknownRole, expiry, is_volume_name};
-pub use liveness::{LivenessProbe, check_open};
+pub use liveness::{LivenessProbe, check_open, has_stopped_sending};
 pub use low_water::LowWaterReader;
 pub use packet_size::dropped_packet_size;
 pub use revocation::{Bar, Revocation, filed_under};

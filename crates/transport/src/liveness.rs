@@ -80,6 +80,12 @@ pub fn check_open(socket: BorrowedFd<'_>) -> io::Result<()> {
     }
 }
 
+/// Whether the peer has closed its sending side, or the connection has failed.
+pub fn has_stopped_sending(socket: BorrowedFd<'_>) -> bool {
+    let mut sockets = [PollFd::new(&socket, PollFlags::RDHUP)];
+    rustix::io::retry_on_intr(|| poll(&mut sockets, Some(&Timespec::default()))) == Ok(1)
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::Write;

@@ -142,11 +142,9 @@ impl Gate {
         fence.unenforced().unwrap_or(fence.enforced()).clone()
     }
 
-    /// Returns the [count](tidewater_ownership::Revert::count) of the latest revert that the gate has learned of, or zero.
-    pub fn reverts(&self) -> u32 {
-        let fence = &self.state.lock().fence;
-        let known = fence.unenforced().unwrap_or(fence.enforced());
-        known.revert().map_or(0, |it| it.count)
+    /// Whether the attachments that the gate knows of forbid the writes of `requester`.
+    pub fn forbids_writes(&self, requester: Requester) -> bool {
+        self.state.lock().fence.refuses(requester, true)
     }
 
     /// Whether a request has had to wait for a handover that has not come since.

@@ -32,6 +32,7 @@ mod lost_marks;
 mod new_image;
 mod notes;
 mod patience;
+mod plain_writer;
 mod provenance;
 mod replica;
 mod salvage;
@@ -59,6 +60,7 @@ pub use image::{Density, Image, UnreadableBlocks};
 pub use lost_marks::LostMarks;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
+pub use plain_writer::PlainWriterFile;
 pub use replica::{
     CommonPoint, Inspection, Replica, StandbyChanges, StandbyGroup, Tail, WriteBehind,
     is_unreadable, pin_files,

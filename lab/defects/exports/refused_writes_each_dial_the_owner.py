@@ -1,5 +1,5 @@
 """A plain client sends 256 writes at once to an attached disk, through a host that does not own it. That host asks the owner about each of them in turn, on a new connection every time.
-New plain clients on that host wait until all have been refused, which has taken 24 s on a busy machine with TLS. Writes that wait together must share a question, and writes must succeed after a detach."""
+New plain clients on that host wait until all have been refused, which has taken 24 s on a busy machine with TLS. Writes that wait together must share a question, and a new connection's must succeed after a detach."""
 from rigs.core_rig import *
 
 WRITES = 256
@@ -24,5 +24,5 @@ gate.p.send_signal(signal.SIGSTOP); cookies = [write(block) for block in range(W
 while client.aio_get_direction() & nbd.AIO_DIRECTION_WRITE: client.poll(100)
 gate.p.send_signal(signal.SIGCONT)
 assert all(map(is_refused, cookies)); dialled = accepted() - before
-tw('disk detach db --host ash'); await_('a write', lambda: not is_refused(write(0)))
+tw('disk detach db --host ash'); assert is_refused(write(0)); client = gate.connect('follow/db'); await_('a write', lambda: not is_refused(write(0)))
 verdict(dialled > WRITES // 2, f'{WRITES} refused writes took {dialled} connections to the owner', f'{WRITES} refused writes took {dialled} connections')

@@ -18,6 +18,8 @@ use crate::{
 /// How long a guest waits for a response. It is twice the longest pause or partition, so that
 /// connections survive those faults.
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// A guest on `follow/` leaves its connection after this many batches with an error. This is a judgement.
+const REFUSALS_MAX: u32 = 100;
 
 /// Starts everything that connects to one disk. Each ends once the disk is retired.
 /// A new kind of guest is added here, and its check in `check::check`.
@@ -343,9 +345,13 @@ impl<'a> Guest<'a> {
         if export == Export::Follow && session.read_all().is_err() {
             return;
         }
+        let mut refusals = 0;
         for _ in 0..self.random.u32(..batches_max) {
             let actions = self.batch();
-            let is_accepted = self.submit(&mut session, actions) || export == Export::Follow;
+            // A connection that has met an attachment never writes again, so it is kept only for a while.
+            let is_served = self.submit(&mut session, actions);
+            refusals += u32::from(!is_served);
+            let is_accepted = is_served || (export == Export::Follow && refusals < REFUSALS_MAX);
             let must_leave = !self.subject.is_in_use() || self.is_being_detached(host);
             if session.is_broken() || !is_accepted || must_leave {
                 return;

@@ -88,6 +88,7 @@ pub(crate) struct Context {
     pub handoff_turns: HandoffTurns,
     pub forwarding: Forwarding,
     pub guests: Guests,
+    pub writers: crate::export::seats::AllWriters,
     pub certificates: certificates::RecentCertificates,
     /// How many connections the guests on this host have to each disk.
     pub guest_counts: Mutex<BTreeMap<(DiskName, DiskId), u32>>,
@@ -159,6 +160,7 @@ impl Context {
             security,
             client,
             incarnation: fastrand::u64(..),
+            writers: Default::default(),
             runtime: Handle::current(),
             report_due: Notify::new(),
             is_asked: watch::Sender::new(()),

@@ -398,6 +398,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
                 .map(|_| "the file is being copied now".to_owned()),
             awaits_handover: false,
             standby_lacks_attachments: false,
+            plain_writer: None,
             drive: None,
             state: error.map_or(CopyState::Closed, |_| CopyState::Missing),
             epochs: DurableEpochs::default(),

@@ -70,6 +70,8 @@ pub(crate) struct LocalCopy {
     pub(super) standby_seed: SeedSlot,
     /// The connections to the disk's plain exports, once they have stamps, which must outlast each of them.
     pub plain_group: std::sync::OnceLock<Arc<crate::export::Group>>,
+    /// Who writes through those exports.
+    pub writers: Arc<crate::export::seats::Writers>,
     pub(super) backups: OpenBackups,
     pub(super) received_snapshots: super::backups::ReceivedSnapshots,
     pub(super) snapshots: super::snapshots::SnapshotKeeper,

@@ -100,6 +100,7 @@ impl LocalCopy {
                 LocalRole::Owner { no_loss_since } => Some(no_loss_since),
                 _ => None,
             },
+            plain_writer: self.plain_writer(),
             awaits_handover: self.volume.gate().awaits_handover(),
             standby_lacks_attachments: super::attachments::uninformed_standby(self, &attachments)
                 .is_some(),

@@ -22,7 +22,6 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::second_writers::Writers;
 use crate::peer::handshake::Standing;
 use crate::request_stats::Stopwatch;
 
@@ -49,7 +48,6 @@ pub(crate) struct Group {
     /// The number of the newest connection from each relay's host, and of the newest that is no relay.
     newest_by_host: Mutex<HashMap<Option<HostName>, ConnectionNumber>>,
     newcomers: Mutex<Newcomers>,
-    pub(super) writers: Mutex<Writers>,
     /// Whether a connection that is no relay has begun, and `newcomers` has yet to be told.
     has_local_newcomer: AtomicBool,
     /// One for each relay that was opened to send a write again, until that has ended. A new connection waits for
@@ -95,6 +93,18 @@ fn next(last_number: &AtomicU64) -> u64 {
     last_number.fetch_add(1, Ordering::SeqCst) + 1
 }
 
+fn bytes_of(request: &Request) -> Range<u64> {
+    match *request {
+        Request::Read { offset, .. } | Request::Write { offset, .. } => {
+            offset..offset.saturating_add(request.data_bytes())
+        }
+        Request::Zero { offset, length, .. } | Request::Extents { offset, length } => {
+            offset..offset.saturating_add(length)
+        }
+        Request::Flush => 0..0,
+    }
+}
+
 impl Connections {
     pub(crate) fn group(&self, disk: DiskId, requester: Requester) -> Arc<Group> {
         let key = (disk, requester.attachment());
@@ -105,7 +115,6 @@ impl Connections {
                 write_ended: Notify::new(),
                 newest_by_host: Mutex::default(),
                 newcomers: Mutex::default(),
-                writers: Mutex::default(),
                 has_local_newcomer: false.into(),
                 retries: Mutex::default(),
                 session_number: next(&self.last_number).into(),
@@ -232,14 +241,18 @@ impl<D> Ordered<D> {
         Arc::clone(&self.client)
     }
 
-    /// Waits until every write has ended that began before this connection got its number.
-    async fn await_clear(&self) {
+    /// Waits until every write has ended that began before this connection got its number, or each that `request` would read.
+    async fn await_clear(&self, request: &Request) {
         let (number, _) = self.client.numbers();
         let group = &self.client.group;
         loop {
             let write_ended = group.write_ended.notified();
             if group.order.lock().is_clear(number) {
                 return self.is_clear.store(true, Ordering::Relaxed);
+            } else if !request.is_write()
+                && group.order.lock().is_clear_for(number, &bytes_of(request))
+            {
+                return;
             }
             write_ended.await;
         }
@@ -351,7 +364,7 @@ impl<D: BlockDevice> Ordered<D> {
         if !self.is_clear.load(Ordering::Relaxed)
             && (request.is_write() || matches!(request, Request::Read { .. }))
         {
-            let clear = Box::pin(self.hung_up.run_until_cancelled(self.await_clear()));
+            let clear = Box::pin(self.hung_up.run_until_cancelled(self.await_clear(&request)));
             (clear.await).ok_or_else(|| Error::MustDisconnect("the guest has gone".into()))?;
         }
         if !request.is_write() {
@@ -359,7 +372,8 @@ impl<D: BlockDevice> Ordered<D> {
         }
         let (number, previous) = self.client.numbers();
         let is_relay = self.client.relay.get().is_some();
-        let newest_writer = self.client.group.order.lock().begin_write(number);
+        let write = (self.client.group.order.lock()).begin_write(number, bytes_of(&request));
+        let newest_writer = write.newest_writer;
         let since = if let Some(host) = self.client.relay.get() {
             self.client.group.newest_apart_from(host)
         } else if newest_writer == number {
@@ -395,7 +409,7 @@ impl<D: BlockDevice> Ordered<D> {
         if is_relay {
             self.retrying.lock().take();
         }
-        if self.client.group.order.lock().end_write(newest_writer) {
+        if self.client.group.order.lock().end_write(write) {
             self.client.group.write_ended.notify_waiters();
         }
         counted(reply)

@@ -6,6 +6,7 @@
 //! and [`backup::BackupDevice`] is the instant of an open backup.
 
 mod backup;
+pub(crate) mod callers;
 mod connections;
 mod found_sockets;
 pub(crate) mod frozen_view;
@@ -16,9 +17,9 @@ mod one_disk;
 mod own_copy;
 pub(crate) mod owner_proxy;
 pub(crate) mod remote_clients;
-mod reverts_seen;
 mod runs;
-pub(crate) mod second_writers;
+pub(crate) mod seats;
+mod second_writers;
 mod silence;
 mod snapshot;
 mod sockets;

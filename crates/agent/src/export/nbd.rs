@@ -17,12 +17,14 @@ use tidewater_volume::READERS_BYTES_MAX;
 use tokio::time::timeout;
 
 use super::backup::BackupDevice;
+use super::callers::Caller;
 use super::names::{ExportName, FOLLOW};
 use super::own_copy::OwnCopy;
-use super::owner_proxy::{Follower, OwnerProxy};
+use super::owner_proxy::{Farewell, Follower, OwnerProxy};
 use super::remote_clients::Listed;
 use super::runs::{Presence, Runs, Turned, identify};
-use super::second_writers::{Answer, Queue, Seat};
+use super::seats::Answer;
+use super::second_writers::Queue;
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
 use crate::copy::BackupError;
 use crate::export::frozen_view::FrozenDevice;
@@ -50,7 +52,7 @@ pub(crate) struct Export {
     presence: Option<Presence>,
     listed: OnceLock<Option<Listed>>,
     /// Only the client of a plain export that can be written has one.
-    seat: OnceLock<Arc<Seat>>,
+    caller: OnceLock<(Arc<Caller>, Farewell)>,
     /// Whether the export's name stops working once writes may have been lost.
     names_write_session: bool,
     /// Whether each write must be durable before its reply. A client that reconnects by a name which always works
@@ -59,37 +61,46 @@ pub(crate) struct Export {
 }
 
 impl Export {
-    pub(super) fn seat(&self) -> Option<&Arc<Seat>> {
-        self.seat.get()
+    pub(super) fn caller(&self) -> Option<&Arc<Caller>> {
+        self.caller.get().map(|(caller, _)| caller)
     }
 
-    fn take_seat(&self, host: &Host, socket: Arc<OwnedFd>) {
-        let seat = |disk| {
-            let group = host.connections.group(disk, Requester::Plain);
-            Arc::clone(
-                self.seat
-                    .get_or_init(|| Seat::of_socket(group, host.context.name(), socket).into()),
-            )
-        };
-        match &self.kind {
-            Kind::Own(own) => own.set_seat(seat(own.disk())),
+    /// Whether every owner tells this client's connection from all others.
+    pub(super) fn is_named(&self) -> bool {
+        (self.caller.get()).is_some_and(|(_, farewell)| farewell.is_understood())
+    }
+
+    fn note_caller(&self, host: &Arc<Host>, socket: Arc<OwnedFd>) {
+        let caller = Arc::new(Caller::of_socket(&host.context, socket));
+        let proxy = match &self.kind {
+            Kind::Own(own) => {
+                own.take_seat(Arc::clone(&caller), None);
+                let known = host
+                    .disk(own.disk())
+                    .and_then(|it| it.record_cache.cached_record());
+                known.map(|it| OwnerProxy::new(host, it, Requester::Plain))
+            }
             Kind::Follow(proxy) if proxy.requester() == Requester::Plain => {
-                proxy.set_seat(seat(proxy.record().id))
+                proxy.set_caller(Arc::clone(&caller));
+                Some(proxy.sibling())
             }
             Kind::Follow(_)
             | Kind::Frozen(_)
             | Kind::Backup(_)
             | Kind::Snapshot(_)
-            | Kind::Upload(_) => {}
+            | Kind::Upload(_) => None,
+        };
+        if let Some(proxy) = proxy {
+            (self.caller).get_or_init(|| (Arc::clone(&caller), Farewell::new(proxy, caller)));
         }
     }
 
     /// Asks what keeps the client from writing. Returns `None` if the owner cannot be asked just now.
     pub(super) async fn ask_owner(&self) -> Option<Answer> {
-        match &self.kind {
-            Kind::Own(own) => own.ask(),
-            Kind::Follow(proxy) => proxy.ask().await,
-            Kind::Frozen(_) | Kind::Backup(_) | Kind::Snapshot(_) | Kind::Upload(_) => Some(None),
+        match (&self.kind, self.caller()) {
+            (Kind::Own(own), Some(caller)) => own.ask(&caller.connection.client),
+            (Kind::Follow(proxy), _) => proxy.ask().await,
+            _ => Some(None),
         }
     }
 
@@ -204,7 +215,7 @@ impl tidewater_nbd::Exports for Exports {
             counted: self.0.count_guest(disk, &name),
             presence,
             listed: OnceLock::new(),
-            seat: OnceLock::new(),
+            caller: OnceLock::new(),
             names_write_session: write_session.is_some(),
             writes_through: false.into(),
         };
@@ -232,7 +243,7 @@ impl tidewater_nbd::Exports for Exports {
     fn connected(&self, Queue { device, .. }: &Queue, socket: BorrowedFd<'_>) -> io::Result<()> {
         (device.inner().listed).get_or_init(|| Listed::new(&self.0, socket));
         let socket = Arc::new(socket.try_clone_to_owned()?);
-        device.inner().take_seat(&self.0, Arc::clone(&socket));
+        device.inner().note_caller(&self.0, Arc::clone(&socket));
         device.set_socket(socket);
         Ok(())
     }
@@ -402,7 +413,7 @@ impl Exports {
             })?;
             proxy.grow(stated.size_bytes);
         } else {
-            proxy.note_reverts();
+            proxy.take_number();
         }
         Ok((proxy, presence))
     }
@@ -549,6 +560,17 @@ macro_rules! on_any {
     };
 }
 
+impl Drop for Export {
+    fn drop(&mut self) {
+        if let Some((_, farewell)) = self.caller.take() {
+            farewell.say(match &self.kind {
+                Kind::Follow(proxy) => Some(proxy),
+                _ => None,
+            });
+        }
+    }
+}
+
 impl BlockDevice for Export {
     fn size_bytes(&self) -> u64 {
         on_any!(self, device => device.size_bytes())
@@ -576,7 +598,7 @@ impl BlockDevice for Export {
         // The source of a migration flushes as it ends, which may be after it has been fenced.
         let is_flush = request == Request::Flush;
         let reply = on_any!(self, device => device.execute(request).await);
-        if !is_flush && matches!(reply, Err(Error::Fenced)) {
+        if !is_flush && matches!(reply, Err(Error::Fenced)) && self.caller().is_none() {
             *self.guest.lock() = GuestActivity::Failing;
         }
         reply
@@ -588,6 +610,7 @@ impl BlockDevice for Export {
 
     fn note_goodbye(&self) {
         self.set_leaving(true);
+        self.caller().inspect(|it| it.note_goodbye());
     }
 
     fn start(&self) {
@@ -596,6 +619,8 @@ impl BlockDevice for Export {
     }
 
     fn hang_up(&self) {
+        let reconnects = self.writes_through.load(Ordering::Relaxed) || self.names_write_session;
+        self.caller().inspect(|it| it.note_hang_up(reconnects));
         on_any!(self, device => device.hang_up());
     }
 }

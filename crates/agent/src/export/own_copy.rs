@@ -4,12 +4,11 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_ownership::DiskId;
-use tidewater_ownership::Requester;
+use tidewater_ownership::{DiskId, PlainClient, PlainNumber, Requester};
 use tokio_util::sync::CancellationToken;
 
-use super::reverts_seen::RevertsSeen;
-use super::second_writers::{Answer, Seat};
+use super::callers::Caller;
+use super::seats::{self, Answer, Seat};
 use crate::copy::LocalCopy;
 
 /// A device that is bound to one copy. Once that copy is stale, the device refuses every request
@@ -21,7 +20,8 @@ pub(crate) struct OwnCopy {
     outlasts_migration: bool,
     requester: Requester,
     seat: OnceLock<Arc<Seat>>,
-    reverts_seen: RevertsSeen,
+    /// The number of a plain client that has come without one.
+    number: OnceLock<PlainNumber>,
     hung_up: CancellationToken,
 }
 
@@ -36,7 +36,7 @@ impl OwnCopy {
             outlasts_migration: false,
             requester,
             seat: OnceLock::new(),
-            reverts_seen: RevertsSeen::default(),
+            number: OnceLock::new(),
             hung_up: CancellationToken::new(),
         }
     }
@@ -50,32 +50,47 @@ impl OwnCopy {
             ..Self::new(copy, Requester::Plain)
         };
         if has_opened {
-            device.note_reverts();
+            device.requester();
         }
         device
     }
 
-    /// Ties a plain client to the disk's present number of reverts, and returns that. Other requesters get zero.
-    pub(crate) fn note_reverts(&self) -> u32 {
-        let reverts = match self.requester {
-            Requester::Plain => self.copy.lock().volume.gate().reverts(),
-            _ => 0,
-        };
-        self.reverts_seen.note(reverts);
-        reverts
+    /// The name under which the requests pass the gate. A plain client that has no number gets the present one.
+    pub(crate) fn requester(&self) -> Requester {
+        match self.requester {
+            Requester::Plain => {
+                Requester::Numbered(*self.number.get_or_init(|| self.copy.lock().plain_number()))
+            }
+            named => named,
+        }
     }
 
-    /// Names the client, if it uses a plain export. This must be done before the first write.
-    pub(crate) fn set_seat(&self, seat: Arc<Seat>) {
-        self.seat.get_or_init(|| seat);
-    }
-
-    /// What keeps that client from writing. Returns `None` if the copy may say so later.
-    pub(super) fn ask(&self) -> Option<Answer> {
+    /// Names the client, if it uses a plain export. This must be done before the first write. The `session` of a client on
+    /// another host can be ended with that token.
+    pub(crate) fn take_seat(
+        &self,
+        caller: Arc<Caller>,
+        session: Option<CancellationToken>,
+    ) -> &Seat {
         let copy = Arc::clone(&self.copy.lock());
-        match self.seat.get() {
-            Some(seat) if !copy.volume.gate().is_refusing() => seat.ask(&copy),
-            _ => Some(None),
+        let requester = if caller.has_written() {
+            self.requester()
+        } else {
+            self.requester
+        };
+        self.seat
+            .get_or_init(|| Seat::new(&copy, caller, requester, session))
+    }
+
+    /// What keeps `client` from writing. Returns `None` if the copy may say so later.
+    pub(super) fn ask(&self, client: &PlainClient) -> Option<Answer> {
+        let mut copy = self.copy.lock();
+        while let Some(reopened) = copy.migrating.reopened.get().cloned() {
+            *copy = reopened;
+        }
+        match copy.volume.gate().is_refusing() {
+            true => Some(None),
+            false => seats::answer(&copy, client),
         }
     }
 
@@ -84,11 +99,14 @@ impl OwnCopy {
             let decided = self.hung_up.run_until_cancelled(copy.ownership());
             Box::pin(decided).await.flatten().ok_or(Error::NotOwner)?;
         }
-        (self.reverts_seen).check(self.requester, || copy.volume.gate().reverts())?;
-        self.seat
-            .get()
-            .map_or(Ok(()), |seat| seat.admit(copy, &request))?;
-        (copy.execute(self.requester, request, self.hung_up.cancelled())).await
+        seats::execute(
+            self.seat.get(),
+            copy,
+            self.requester(),
+            request,
+            &self.hung_up,
+        )
+        .await
     }
 }
 
@@ -118,7 +136,7 @@ impl BlockDevice for OwnCopy {
 
     fn note_goodbye(&self) {
         if let Some(seat) = self.seat.get() {
-            seat.note_goodbye();
+            seat.note_goodbye(&self.copy.lock());
         }
     }
 

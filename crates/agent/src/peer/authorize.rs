@@ -6,20 +6,20 @@ use std::time::Duration;
 
 use tidewater_mirror::LaneId;
 use tidewater_ownership::{
-    ATTACHED_MAX, Backup, BackupId, BackupState, CopyId, DiskId, DiskName, DiskRecord, Epoch,
-    Origin, Position, Requester, Role,
+    ATTACHED_MAX, Backup, BackupId, BackupState, ConnectionId, CopyId, DiskId, DiskName,
+    DiskRecord, Epoch, Origin, Position, Requester, Role,
 };
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
 
 use crate::copy::{LocalCopy, LocalRole};
-use crate::export::second_writers;
+use crate::export::seats;
 use crate::host::Host;
 use crate::host::disk::Disk;
 use crate::peer::access::{admit, check_disk, is_owner, no_part};
 use crate::peer::handshake::{
-    BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session,
-    read_hello, send_response,
+    BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, PlainRelay, Redirect,
+    Session, read_hello, send_response,
 };
 use crate::peer::sessions::Relay;
 use crate::peer::{newcomers, reach};
@@ -150,6 +150,11 @@ impl PeerAuthorizer {
                 ref session,
                 ref cert_proof,
                 ..
+            }
+            | PeerRequest::RelayNamed {
+                ref session,
+                ref cert_proof,
+                ..
             } => {
                 // No host may end the sessions of another.
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
@@ -170,9 +175,8 @@ impl PeerAuthorizer {
                         _ if session.requester != Requester::Plain => None,
                         PeerRequest::Relay { standing, .. } => Some(Relay {
                             standing,
-                            address: None,
-                            has_written: false,
-                            ticket: None,
+                            connection: None,
+                            number: None,
                         }),
                         PeerRequest::RelayFrom {
                             standing,
@@ -182,9 +186,24 @@ impl PeerAuthorizer {
                             ..
                         } => Some(Relay {
                             standing,
-                            address: Some(address),
-                            has_written,
-                            ticket,
+                            connection: Some(PlainRelay {
+                                id: ConnectionId::UNNAMED,
+                                address,
+                                has_written,
+                                is_in_sight: true,
+                                ticket,
+                            }),
+                            number: None,
+                        }),
+                        PeerRequest::RelayNamed {
+                            standing,
+                            relay,
+                            number,
+                            ..
+                        } => Some(Relay {
+                            standing,
+                            connection: Some(relay),
+                            number,
                         }),
                         _ => None,
                     },
@@ -338,18 +357,60 @@ impl PeerAuthorizer {
             } => {
                 (self.check_forwarder(&disk, peer, cert_proof.as_ref())).await?;
                 let later = || PeerResponse::Refused("the copy does not serve just now".into());
-                let answer = second_writers::answer(&self.host, &copy, client);
+                let answer = seats::answer(&copy, client);
                 return Err(answer.map_or_else(later, PeerResponse::Rivalry));
             }
             PeerRequest::InheritTickets(ref tickets) => {
                 self.check_forwarder(&disk, peer, None).await?;
-                second_writers::inherit_tickets(&self.host, &copy, tickets.clone());
+                copy.inherit_writer(None, Some(tickets.clone()));
                 return Err(PeerResponse::Done);
             }
-            PeerRequest::InheritWriter(ref client, time) => {
+            PeerRequest::InheritWriter(ref client, _) => {
                 self.check_forwarder(&disk, peer, None).await?;
-                second_writers::inherit(&self.host, &copy, client.clone(), time);
+                copy.inherit_unnamed_writer(client.clone());
                 return Err(PeerResponse::Done);
+            }
+            PeerRequest::Farewell {
+                ref connection,
+                has_closed,
+                ref cert_proof,
+            } => {
+                let through = &connection.client.through;
+                if let Some(peer) = peer.filter(|peer| peer.name != through.as_str()) {
+                    return Err(PeerResponse::Forbidden(format!("{peer} is not {through}")));
+                }
+                (self.check_forwarder(&disk, peer, cert_proof.as_ref())).await?;
+                let is_noted = seats::farewell(&copy, connection, has_closed)
+                    && timeout(COPY_TIMEOUT, copy.await_writer_stored())
+                        .await
+                        .is_ok();
+                return Err(match is_noted {
+                    true => PeerResponse::Done,
+                    false => PeerResponse::Refused("the copy does not serve just now".into()),
+                });
+            }
+            PeerRequest::Writer {
+                from,
+                ref note,
+                ref tickets,
+                must_store,
+            } => {
+                let may_tell = |record: &DiskRecord| {
+                    record.replica_locations().any(|it| it.copy == copy.id())
+                        && is_owner(peer, from, record)
+                };
+                if !may_tell(&*self.record(&disk, may_tell).await?) {
+                    return Err(PeerResponse::Forbidden(
+                        "only the disk's owner may ask that".into(),
+                    ));
+                }
+                let is_taken = copy.inherit_writer(Some(note.clone()), tickets.clone())
+                    && (!must_store
+                        || timeout(COPY_TIMEOUT, copy.await_writer_stored()).await == Ok(true));
+                return Err(match is_taken {
+                    true => PeerResponse::Done,
+                    false => PeerResponse::Refused("it has not stored the writer".into()),
+                });
             }
             PeerRequest::Template(ref name) => {
                 let new = self.check_new_disk(name, hello.disk, peer).await?;
@@ -397,7 +458,9 @@ impl PeerAuthorizer {
     async fn redirect(&self, hello: &PeerHello, peer: Option<&Identity>) -> Option<Redirect> {
         let (PeerRequest::Forward { cert_proof, .. }
         | PeerRequest::Relay { cert_proof, .. }
-        | PeerRequest::RelayFrom { cert_proof, .. }) = &hello.request
+        | PeerRequest::RelayFrom { cert_proof, .. }
+        | PeerRequest::RelayNamed { cert_proof, .. }
+        | PeerRequest::Farewell { cert_proof, .. }) = &hello.request
         else {
             return None;
         };
@@ -505,7 +568,9 @@ impl PeerAuthorizer {
         match hello.request {
             PeerRequest::Forward { .. }
             | PeerRequest::Relay { .. }
-            | PeerRequest::RelayFrom { .. } => {
+            | PeerRequest::RelayFrom { .. }
+            | PeerRequest::RelayNamed { .. }
+            | PeerRequest::Farewell { .. } => {
                 // The session checks the outcome. Only the wait for it is needed here.
                 copy.ownership().await;
             }

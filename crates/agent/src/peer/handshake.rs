@@ -15,8 +15,9 @@ use socket2::SockRef;
 use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    Attachments, BackupId, ClientAddress, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch,
-    Gaps, HostName, PlainClient, Position, Rivalry, SnapshotId, Stamp, Stamps, Ticket, Tickets,
+    Attachments, BackupId, ClientAddress, ConnectionId, CopyId, CopyLocation, CutId, DiskId,
+    DiskName, Epoch, Gaps, HostName, PlainClient, PlainConnection, PlainNumber, Position, Rivalry,
+    SnapshotId, Stamp, Stamps, Ticket, Tickets, WriterNote,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::{Addition, Version};
@@ -202,9 +203,9 @@ pub enum PeerRequest {
         /// Proof of its certificate. A host with no part in the disk needs it.
         cert_proof: Option<ClientCertProof>,
     },
-    /// The source of a handoff names the client that writes through the plain exports, and says for how long to keep its place.
+    /// In version 12, the source of a handoff names the client that writes through the plain exports, and says for how long to keep its place.
     InheritWriter(PlainClient, Duration),
-    /// The source of a handoff has closed its gate, and passes on the tickets of the writes that wait.
+    /// In version 12, the source of a handoff has closed its gate, and passes on the tickets of the writes that wait.
     InheritTickets(Tickets),
     /// An owner wants to know which snapshots its replica holds, and to send it the others.
     Snapshots {
@@ -220,6 +221,54 @@ pub enum PeerRequest {
         /// The numbers of the blocks, each with its checksum if that is known.
         blocks: Vec<(u64, Option<u32>)>,
     },
+    /// Like [`PeerRequest::RelayFrom`], for a connection that every owner can tell from all others.
+    RelayNamed {
+        /// Whose requests they are.
+        session: Session,
+        /// Proof of the guest's certificate.
+        cert_proof: Option<ClientCertProof>,
+        /// What has happened on the guest's connection so far.
+        standing: Standing,
+        /// That connection.
+        relay: PlainRelay,
+        /// The number under which it was opened. If there is none yet, it gets the owner's.
+        number: Option<PlainNumber>,
+    },
+    /// A host says that a connection to a plain export has ended.
+    Farewell {
+        /// That connection.
+        connection: PlainConnection,
+        /// Whether its client has given it up, and so will not come back.
+        has_closed: bool,
+        /// Proof of the client's certificate. A host with no part in the disk needs it.
+        cert_proof: Option<ClientCertProof>,
+    },
+    /// An owner tells its replica who writes through the plain exports.
+    Writer {
+        /// The owner's copy.
+        from: CopyId,
+        /// The writer.
+        note: WriterNote,
+        /// From the source of a handoff whose gate has closed, the tickets of the writes that wait.
+        tickets: Option<Tickets>,
+        /// Whether the response must wait until the note is durable.
+        must_store: bool,
+    },
+}
+
+/// A connection to a plain export, as its host describes it to an owner.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PlainRelay {
+    /// Its number.
+    pub id: ConnectionId,
+    /// Where its client is.
+    pub address: ClientAddress,
+    /// Whether any owner has taken a write on it.
+    pub has_written: bool,
+    /// It is false while the client ignores a request for a sign of life.
+    pub is_in_sight: bool,
+    /// The ticket of the writes that have waited for another address.
+    pub ticket: Option<Ticket>,
 }
 
 /// What an owner must know of a guest on a plain export, as a session for it is opened.
@@ -311,14 +360,16 @@ pub enum PeerResponse {
     Blocks(Vec<Vec<u8>>),
     /// The copy's latest epoch and what keeps the client from writing, unless the copy takes no plain writes at all.
     Rivalry(Option<(Epoch, Rivalry)>),
-    /// The same as [`PeerResponse::Forward`], for a plain client of a disk that has ever been reverted.
-    ForwardReverted {
+    /// The owner accepts a [`PeerRequest::RelayNamed`].
+    RelayNamed {
         /// The epoch since which no acknowledged write can have been lost.
         no_loss_since: Epoch,
         /// The size of the owner's copy.
         size_bytes: u64,
-        /// The count of the latest revert.
-        reverts: u32,
+        /// The number under which the client is served, now and by later owners.
+        number: PlainNumber,
+        /// Whether another address waits for this client to go.
+        has_rival: bool,
     },
 }
 
@@ -536,6 +587,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         Forward { .. }
         | Relay { .. }
         | RelayFrom { .. }
+        | RelayNamed { .. }
         | Fetch { .. }
         | Point { .. }
         | Tail { .. }
@@ -556,6 +608,8 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | InheritStamps { .. }
         | PeerRequest::Rivalry { .. }
         | InheritWriter(..)
+        | Farewell { .. }
+        | Writer { .. }
         | InheritTickets(_)
         | Snapshots { .. }
         | RetiredIsGuestRunning

@@ -4,15 +4,14 @@ use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use tidewater_ownership::{ClientAddress, PlainClient, Ticket};
+use tidewater_ownership::{ConnectionId, PlainClient, PlainConnection, PlainNumber, Requester};
 use tidewater_transport::{Connection, Identity};
-use tidewater_version::Version;
 
 use crate::copy::{LocalCopy, LocalRole};
-use crate::export::second_writers::Seat;
+use crate::export::callers::Caller;
 use crate::export::{Connections, OwnCopy};
 use crate::peer::forwarding::{PacedReads, Pacer};
-use crate::peer::handshake::{PeerResponse, Session, Standing, send_response};
+use crate::peer::handshake::{PeerResponse, PlainRelay, Session, Standing, send_response};
 use crate::peer::socket_route::overhead;
 use crate::threads;
 
@@ -20,10 +19,8 @@ use crate::threads;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Relay {
     pub standing: Standing,
-    /// An agent of version 12 does not send it until a controller has told it the cluster's version.
-    pub address: Option<ClientAddress>,
-    pub has_written: bool,
-    pub ticket: Option<Ticket>,
+    pub connection: Option<PlainRelay>,
+    pub number: Option<PlainNumber>,
 }
 
 /// Serves `session` until its connection ends, a later session revokes it, the copy serves no more,
@@ -67,45 +64,40 @@ pub(super) async fn forward(
         }
     };
     let drive = copy.thread_group;
-    let requester = open.session.requester;
+    let number = relay.and_then(|it| it.number);
+    let requester = number.map_or(open.session.requester, Requester::Numbered);
     let disk = copy.volume.identity().disk;
     let (context, served) = (Arc::clone(&copy.context), Arc::clone(&copy.volume));
     let pacer = pacer.for_guests_of(disk, &open.disk);
     let socket = Arc::new(connection.as_fd().try_clone_to_owned()?);
     let device = OwnCopy::new(Arc::clone(&copy), requester);
     let size_bytes = copy.volume.size_bytes();
-    let response = match device.note_reverts() {
-        reverts @ 1.. if Version(connection.agreed_version) >= Version::ADDITIONS => {
-            PeerResponse::ForwardReverted {
+    let mut response = PeerResponse::Forward {
+        no_loss_since,
+        size_bytes,
+    };
+    let numbered = device.requester();
+    if let Some(relay) = relay.and_then(|it| it.connection) {
+        let connection = PlainConnection {
+            id: relay.id,
+            client: PlainClient {
+                address: relay.address,
+                through: open.session.through.clone(),
+            },
+            incarnation: open.session.incarnation,
+        };
+        let caller = Caller::of_relay(&context, connection, &relay, Arc::clone(&socket));
+        let seat = device.take_seat(caller.into(), Some(open.stop.clone()));
+        if let Requester::Numbered(number) = numbered
+            && relay.id != ConnectionId::UNNAMED
+        {
+            response = PeerResponse::RelayNamed {
                 no_loss_since,
                 size_bytes,
-                reverts,
-            }
+                number,
+                has_rival: seat.tell_of_rival(),
+            };
         }
-        _ => PeerResponse::Forward {
-            no_loss_since,
-            size_bytes,
-        },
-    };
-    if let Some(Relay {
-        address: Some(address),
-        has_written,
-        ticket,
-        ..
-    }) = relay
-    {
-        let group = (copy.plain_group).get_or_init(|| connections.group(disk, requester));
-        let through = open.session.through.clone();
-        let seat = Seat::of_relay(
-            Arc::clone(group),
-            PlainClient { address, through },
-            ticket,
-            Arc::clone(&socket),
-        );
-        if has_written {
-            seat.join();
-        }
-        device.set_seat(seat.into());
     }
     drop(copy);
     let device = PacedReads::new(device, pacer);

@@ -624,6 +624,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         unenforced_attachments: None,
         awaits_handover: false,
         standby_lacks_attachments: false,
+        plain_writer: None,
         state: if role == Role::Owner {
             CopyState::Closed
         } else {

@@ -1,7 +1,7 @@
 //! Tests of when the disks of a VM begin to revert. The agents here store a revert only when a test says so.
 
 use tidewater_api::*;
-use tidewater_ownership::{Revert, RevertStage};
+use tidewater_ownership::{ClientAddress, PlainClient, Revert, RevertStage};
 
 use crate::cluster::{Cluster, assert_refused, name, until};
 
@@ -9,6 +9,7 @@ on_both_registries! {
     a_cold_start_before_every_owner_has_stored_the_order_calls_all_of_it_off,
     a_restored_registry_begins_every_disk_if_one_has_begun,
     a_standbys_word_reverts_no_disk,
+    a_plain_writer_that_may_come_back_keeps_every_disk_from_its_revert,
     a_full_host_is_given_no_revert,
     a_revert_stops_waiting_for_an_owner_that_is_lost,
     a_vm_with_a_disk_that_lacks_the_snapshot_is_not_reverted,
@@ -70,6 +71,30 @@ async fn a_cold_start_before_every_owner_has_stored_the_order_calls_all_of_it_of
     cluster.start_cold().await;
     let all = until_all_are(&cluster, RevertStage::Over).await;
     assert!(all.iter().all(|it| it.done.is_none()));
+}
+
+async fn a_plain_writer_that_may_come_back_keeps_every_disk_from_its_revert(cluster: Cluster) {
+    create_vm(&cluster).await;
+    order(&cluster).await;
+    let root = cluster.record("root").await.id;
+    for copy in cluster.agents["ash"].state.lock().copies.values_mut() {
+        copy.plain_writer = (copy.disk == root).then(|| PlainClient {
+            address: ClientAddress::Ip([10, 0, 0, 5].into()),
+            through: name("birch"),
+        });
+    }
+    for disk in DISKS {
+        store(&cluster, disk, "ash").await;
+    }
+    let all = until_all_are(&cluster, RevertStage::Over).await;
+    assert!(all.iter().all(|it| it.done.is_none()));
+
+    let refusal = cluster
+        .client
+        .revert_to_snapshot(&monday())
+        .await
+        .unwrap_err();
+    assert!(refusal.to_string().contains("10.0.0.5"), "{refusal}");
 }
 
 async fn a_restored_registry_begins_every_disk_if_one_has_begun(mut cluster: Cluster) {

@@ -54,6 +54,7 @@ use crate::image::{Image, UnreadableBlocks};
 use crate::io_wait::IoWaits;
 use crate::legacy::in_place;
 use crate::notes::NotesFile;
+use crate::plain_writer::PlainWriterFile;
 use crate::provenance::{DoubtFile, FileHistory, Fit, Verdict, closed};
 use crate::replica::Replica;
 use crate::state::{Cache, Checkpoint, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
@@ -103,6 +104,7 @@ pub struct Volume {
     snapshot_notes: snapshots::SnapshotNotes,
     gate: Gate,
     attachments: AttachmentsFile,
+    plain_writer: PlainWriterFile,
     sync_acks: SyncAckWaiter,
     pub(crate) eager_flush: EagerFlush,
     pub(crate) backpressure: Arc<Backpressure>,
@@ -297,6 +299,7 @@ impl Volume {
             drive: (directory.metadata(Path::new(IDENTITY_FILE))).map(|it| it.device),
             notes,
             unreadable,
+            plain_writer: PlainWriterFile::open(&directory)?,
             differences: DifferencesFile::open(&directory)?,
             uncompared: UncomparedStandbys::open(&directory, whole_disk)?,
             last_write: LastWrite::default(),
@@ -570,6 +573,11 @@ impl Volume {
         self.attachments.store(&*self.directory, attachments)
     }
 
+    /// Returns the note of who writes through the disk's plain exports.
+    pub fn plain_writer(&self) -> &PlainWriterFile {
+        &self.plain_writer
+    }
+
     /// Returns the facts that this copy keeps in case the registry is restored from a backup.
     pub fn notes(&self) -> &NotesFile {
         &self.notes
@@ -736,6 +744,7 @@ impl Volume {
     pub fn close(&self) -> io::Result<()> {
         let _switching = self.switching.lock();
         self.attachments.close();
+        self.plain_writer.close();
         self.notes.close();
         self.unreadable.close();
         self.differences.close();

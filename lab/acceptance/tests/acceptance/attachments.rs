@@ -107,9 +107,9 @@ fn plain_exports_only_read_while_the_disk_is_attached() -> Result<()> {
             Connection::open(&uri).is_err(),
             "a detached guest came back"
         );
-        plain
-            .iter()
-            .try_for_each(|connection| connection.write(0, &OLD))
+        // A write on an earlier connection could be from before the guest's.
+        plain.iter().try_for_each(ensure_cannot_write)?;
+        (uris.iter()).try_for_each(|uri| Connection::open(uri)?.write(0, &OLD))
     })
 }
 

@@ -95,6 +95,8 @@ impl CopyTask {
         self.set_local_role(LocalRole::Owner { no_loss_since });
         self.must_reconcile = true;
         copy.volume.sync_acks().release();
+        copy.writers
+            .change(|rule| rule.enter(crate::export::seats::period(&copy)));
         copy.volume.gate().open();
         copy.context.report_due.notify_one();
     }

@@ -22,7 +22,6 @@ use crate::context::sleep_with_jitter;
 use crate::copy::audit::renew_check;
 use crate::copy::change_records;
 use crate::copy::handle::{LocalCopy, OutgoingMove};
-use crate::export::second_writers;
 use crate::peer::{newcomers, reach};
 
 /// After a preparation that has taken this long, the registry is asked again whether it works. A guest
@@ -281,7 +280,7 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
     if let Some(probe) = own_probe {
         probe.run(&copy.context).await?;
     }
-    second_writers::hand_over(copy, &to).await?;
+    copy.hand_over_writer(&to, false).await?;
     if checked_at.elapsed() >= REGISTRY_CHECK_LIFETIME {
         check_registry(copy).await?;
     }
@@ -338,7 +337,7 @@ async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, Ha
             .map_or(Duration::ZERO, |at| at.elapsed()),
     );
     newcomers::hand_over(copy, attempt.from, outgoing_move.to.clone());
-    second_writers::hand_over_tickets(copy, &outgoing_move.to).await?;
+    copy.hand_over_writer(&outgoing_move.to, true).await?;
     let sent = (outgoing_move.mirror).send_cutover(attempt, move_stats, others);
     let (seed, answer) = sent.map_err(command_failed)?;
     if let Some(seed) = seed {

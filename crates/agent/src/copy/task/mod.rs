@@ -109,6 +109,7 @@ pub(crate) fn start(
     let (sender, commands) = mpsc::channel(QUEUED_COMMANDS_MAX);
     context.guest_waits.align(&volume.waits);
     let drive_share = context.drives.share_of(drive.device, &context.config);
+    let writers = (context.writers).of(volume.identity().copy, volume.plain_writer().get());
     let copy = Arc::new(LocalCopy {
         context: Arc::clone(context),
         record_cache: record_cache.clone(),
@@ -124,6 +125,7 @@ pub(crate) fn start(
         received: watch::Sender::default(),
         standby_seed: SeedSlot::default(),
         plain_group: Default::default(),
+        writers,
         backups: OpenBackups::default(),
         snapshots: Default::default(),
         received_snapshots: Default::default(),
@@ -194,6 +196,7 @@ impl CopyTask {
         let side_work = copy.stopped.run_until_cancelled(async {
             tokio::join!(
                 attachments::keep_enforced(&copy),
+                super::plain_writer::keep_writer(&copy),
                 backups::keep_shared(&copy),
                 backups::keep_history(&copy),
                 super::snapshots::keep_current(&copy),

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewater_ownership::{DiskId, DiskName, DiskRecord, Guest, Guests, HostName, LastStop, Process, RunId};
+use tidewater_ownership::{
+    DiskId, DiskName, DiskRecord, Guest, Guests, HostName, LastStop, Process, RunId,
+};
 use tokio::sync::watch;
 
 use super::attached_record;

@@ -161,7 +161,12 @@ impl GuestStore {
             }
         });
         let made = self.progress.borrow().made;
-        (self.progress.subscribe().wait_for(|it| it.durable >= made).await).ok();
+        (self
+            .progress
+            .subscribe()
+            .wait_for(|it| it.durable >= made)
+            .await)
+            .ok();
     }
 
     /// Returns what to put into the file, and the number of changes in that.

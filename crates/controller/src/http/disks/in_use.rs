@@ -15,7 +15,7 @@ use crate::controller::Controller;
 /// after five, so by this time each has done one or the other.
 const FRESH_REPORTS_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a host gets to notice that a guest has closed its connection, and to report that.
-const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Waits until every host that is up has counted its guests since the call.
 pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName) -> ApiResult<()> {

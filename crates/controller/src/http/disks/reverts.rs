@@ -31,6 +31,15 @@ async fn revert_to_snapshot(
     let disks = (controller.read_current(|it| checks::records_of(it, &request.of))).await?;
     let disks = Vec::from_iter(disks.into_iter().map(|it| it.name));
     let counted = in_use::await_counts(&controller, &disks, "").await;
+    // The owner hears that a client has closed its connection a moment after that client's host.
+    let has_no_writer = |cluster: &Cluster| {
+        let mut records = disks.iter().filter_map(|it| cluster.catalog.named(it));
+        records.all(|it| {
+            reverts::plain_writer(cluster, it).is_none()
+                || in_use::guest_host(cluster, &it.name).is_some()
+        })
+    };
+    (controller.wait_at_most(in_use::DISCONNECT_TIMEOUT, has_no_writer)).await;
     // If another try of this request has given the order, the decision returns that.
     let ordered = controller.decide(&caller, |cluster| {
         counted.clone()?;

@@ -304,6 +304,24 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         .await?;
     read_hello(&mut stream).await?;
     send_response(&mut stream, &PeerResponse::Mirror).await?;
+    tokio::select! {
+        lied = lie(rogue, stream) => lied,
+        failed = take_notes(rogue, listener) => failed,
+    }
+}
+
+/// Claims to have stored who writes to the disk, without which no handoff goes on.
+async fn take_notes(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
+    loop {
+        let accepted = listener.accept().await?.0.into();
+        let mut other = rogue.security.accept(accepted).await?;
+        if let PeerRequest::Writer { .. } = read_hello(&mut other).await?.request {
+            send_response(&mut other, &PeerResponse::Done).await?;
+        }
+    }
+}
+
+async fn lie(rogue: &Rogue<'_>, stream: tidewater_transport::Connection) -> Result<()> {
     let (frames, replies) = tokio::io::split(stream);
     let mut frames = FrameReader::new(frames, FRAME_BYTES_MAX);
     let mut replies = FrameWriter::new(replies);

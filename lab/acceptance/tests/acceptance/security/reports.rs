@@ -118,6 +118,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         unenforced_attachments: None,
         awaits_handover: false,
         standby_lacks_attachments: false,
+        plain_writer: None,
         state: CopyState::Serving,
         epochs: DurableEpochs {
             won: Epoch(99),

@@ -13,6 +13,8 @@
 //! A guest must not depend on a controller for its next request. So it has a route even while it is idle,
 //! and a former owner both ends its sessions and says where the disk has gone.
 
+mod farewell;
+
 use std::io;
 use std::net::Shutdown;
 use std::ops::Deref;
@@ -26,18 +28,21 @@ use socket2::SockRef;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{
-    Attachment, ConnectionNumber, CopyId, DiskId, DiskRecord, Epoch, Requester, Stamp, Ticket,
-    WriteSession,
+    Attachment, ConnectionNumber, CopyId, DiskId, DiskRecord, Epoch, PlainNumber, Requester, Stamp,
+    Ticket, WRITER_SILENCE_MAX, WriteSession,
 };
 use tidewater_transport::ClientCertProof;
+use tidewater_version::Version;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+pub(super) use self::farewell::Farewell;
+use super::callers::Caller;
 use super::connections::{Client as Guest, Group};
 use super::own_copy::OwnCopy;
-use super::reverts_seen::RevertsSeen;
-use super::second_writers::{Answer, SILENCE_MAX, Seat, unsure};
+use super::seats::{self, Answer, Seat};
+use super::second_writers::unsure;
 use super::silence::{Outstanding, SocketWatch};
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::copy::LocalCopy;
@@ -82,15 +87,15 @@ pub(crate) struct OwnerProxy {
     /// The period without lost writes that the guest relies on. It is the one that was current when
     /// the guest connected, unless a reconnecting guest named an earlier one.
     write_session: WriteSession,
-    reverts_seen: RevertsSeen,
+    /// For a plain client, what had happened to the disk when it came.
+    number: OnceLock<PlainNumber>,
     requester: Requester,
     group: Arc<Group>,
     cert_proof: Option<ClientCertProof>,
     /// The guest, if it uses a plain export.
     plain_guest: OnceLock<Arc<Guest>>,
-    /// That guest's place among the disk's writers, and whether any owner has taken a write of it.
-    seat: OnceLock<Arc<Seat>>,
-    has_written: AtomicBool,
+    /// That guest's connection, as the disk's owners know it.
+    caller: OnceLock<Arc<Caller>>,
     /// When the latest route was made before which another guest may have begun unseen.
     routed_at: AtomicU64,
     /// The epoch and the stamp of the latest route, if its owner has given them.
@@ -139,7 +144,7 @@ pub(super) struct OwnerStatement {
 /// A way to reach the owner, with the epoch since which that owner has lost no writes.
 #[derive(Debug)]
 enum Route {
-    Local(Arc<LocalCopy>, Epoch),
+    Local(Arc<LocalCopy>, Epoch, Option<Arc<Seat>>),
     Remote(Box<Remote>, Epoch),
 }
 
@@ -147,16 +152,8 @@ impl Route {
     /// Returns the epoch since which no writes were lost, as the owner gave it when the route was
     /// made.
     fn no_loss_since(&self) -> Epoch {
-        let (Self::Local(_, since) | Self::Remote(_, since)) = self;
+        let (Self::Local(_, since, _) | Self::Remote(_, since)) = self;
         *since
-    }
-
-    /// Returns the count of the latest revert that the owner knows of. A remote one ends the route at the next.
-    fn reverts(&self) -> u32 {
-        match self {
-            Self::Local(copy, _) => copy.volume.gate().reverts(),
-            Self::Remote(remote, _) => remote.reverts,
-        }
     }
 }
 
@@ -164,7 +161,8 @@ impl Route {
 #[derive(Debug)]
 struct Remote {
     owner: CopyId,
-    reverts: u32,
+    /// Whether the owner has been told of a plain client as version 12 does that.
+    is_unnamed: bool,
     session_number: u64,
     /// The owner lets in a write on this connection only while this is valid.
     ticket: Option<Ticket>,
@@ -212,13 +210,12 @@ impl OwnerProxy {
             size_bytes: size_bytes.into(),
             stated_size_bytes: 0.into(),
             write_session,
-            reverts_seen: RevertsSeen::default(),
+            number: OnceLock::new(),
             requester,
             group,
             cert_proof: None,
             plain_guest: OnceLock::new(),
-            seat: OnceLock::new(),
-            has_written: false.into(),
+            caller: OnceLock::new(),
             routed_at: 0.into(),
             stamp: None.into(),
             known_to: None.into(),
@@ -245,10 +242,18 @@ impl OwnerProxy {
         self.requester
     }
 
-    /// Ties a plain client to the record's number of reverts, which must be current. Otherwise its first route does that.
-    pub(super) fn note_reverts(&self) {
-        let revert = self.record().attachments.revert().copied();
-        self.reverts_seen.note(revert.map_or(0, |it| it.count));
+    /// Gives a plain client the record's number, which must be current. Otherwise its first route does that.
+    pub(super) fn take_number(&self) {
+        (self.number).get_or_init(|| self.record().attachments.plain_number());
+    }
+
+    /// The name under which the requests pass an owner's gate.
+    fn numbered(&self) -> Requester {
+        let number = self
+            .number
+            .get()
+            .filter(|_| self.requester == Requester::Plain);
+        number.map_or(self.requester, |it| Requester::Numbered(*it))
     }
 
     /// Names the guest, whose signs of life the owner needs if it uses a plain export.
@@ -259,8 +264,8 @@ impl OwnerProxy {
     }
 
     /// Says where the client of a plain export is. This must be done before the first route is made.
-    pub(super) fn set_seat(&self, seat: Arc<Seat>) {
-        self.seat.get_or_init(|| seat);
+    pub(super) fn set_caller(&self, caller: Arc<Caller>) {
+        self.caller.get_or_init(|| caller);
     }
 
     /// Asks the owner what keeps that client from writing. Returns `None` if the owner cannot be asked just now.
@@ -275,13 +280,14 @@ impl OwnerProxy {
         let (context, record, owner) = (&self.host.context, self.record(), self.owner());
         let is_open =
             record.attachments.live().is_empty() && !record.has_session_ended(self.write_session);
-        let Some(seat) = self.seat.get().filter(|_| is_open) else {
+        let Some(caller) = self.caller.get().filter(|_| is_open) else {
             return Some(None);
         };
         if owner.host == *context.name() {
-            return seat.ask(&*self.host.disk(record.id)?.copy(owner.copy)?);
+            let copy = self.host.disk(record.id)?.copy(owner.copy)?;
+            return seats::answer(&copy, &caller.connection.client);
         }
-        self.ask_remote(seat).await
+        self.ask_remote(caller).await
     }
 
     /// Returns what keeps a plain write from being forwarded, if anything. One that is sent and gets no answer may have landed,
@@ -291,7 +297,7 @@ impl OwnerProxy {
     /// came later, since the disk may have been detached in between.
     async fn foresee_refusal(&self, tries_left: &mut u8) -> Option<Error> {
         let may_ask = self.ticket().is_none();
-        let seat = self.seat.get().filter(|_| may_ask && *tries_left > 0)?;
+        let caller = self.caller.get().filter(|_| may_ask && *tries_left > 0)?;
         let earlier_questions = self.questions.load(Ordering::SeqCst);
         let mut confirmed = self.asking.lock().await;
         self.expects_refusal.load(Ordering::Relaxed).then_some(())?;
@@ -301,7 +307,7 @@ impl OwnerProxy {
         let question = self.questions.fetch_add(1, Ordering::SeqCst) + 1;
         match self
             .hung_up
-            .run_until_cancelled(self.ask_remote(seat))
+            .run_until_cancelled(self.ask_remote(caller))
             .await
             .flatten()
         {
@@ -320,13 +326,13 @@ impl OwnerProxy {
         }
     }
 
-    async fn ask_remote(&self, seat: &Seat) -> Option<Answer> {
+    async fn ask_remote(&self, caller: &Caller) -> Option<Answer> {
         let (context, owner) = (&self.host.context, self.owner());
         let hello = PeerHello {
             disk: self.record().id,
             copy: owner.copy,
             request: PeerRequest::Rivalry {
-                client: seat.client.clone(),
+                client: caller.connection.client.clone(),
                 cert_proof: self.cert_proof.clone(),
             },
         };
@@ -415,11 +421,15 @@ impl OwnerProxy {
         while let Ok(route) = self.search(failed.take()).await {
             let ended = async {
                 match &*route {
-                    Route::Local(copy, _) => tokio::select! {
+                    Route::Local(copy, ..) => tokio::select! {
                         () = copy.await_replaced() => {}
                         () = copy.await_closed() => {}
                     },
-                    Route::Remote(remote, _) => remote.client.disconnected().await,
+                    // Once the upgrade is finished, the owner must learn the connection's number.
+                    Route::Remote(remote, _) => tokio::select! {
+                        () = remote.client.disconnected() => {}
+                        () = self.host.context.await_version(Version::ADDITIONS), if remote.is_unnamed => {}
+                    },
                 }
             };
             let ended = async { tokio::join!(ended, sleep(RETRY_MAX)) };
@@ -485,7 +495,6 @@ impl OwnerProxy {
             match found {
                 Some((route, _)) if route.no_loss_since() > self.write_session.since => break,
                 Some((route, stamp)) => {
-                    self.reverts_seen.note(route.reverts());
                     let before = std::mem::replace(&mut *self.stamp.lock(), stamp);
                     let has_seen_all = matches!(route, Route::Local(..))
                         && tried.copy == self.first_owner
@@ -499,7 +508,7 @@ impl OwnerProxy {
                         self.routed_at.store(self.group.now().0, Ordering::SeqCst);
                     }
                     self.thread_group.send_replace(Some(match &route {
-                        Route::Local(copy, _) => copy.thread_group,
+                        Route::Local(copy, ..) => copy.thread_group,
                         Route::Remote(..) => crate::threads::NO_DRIVE,
                     }));
                     return Ok(Arc::clone(self.route.lock().insert(Arc::new(route))));
@@ -544,18 +553,20 @@ impl OwnerProxy {
         owner: &Redirect,
         search: &Search,
     ) -> Option<(Route, Option<(Epoch, Stamp)>)> {
-        let (context, has_written) = (&self.host.context, self.has_written.load(Ordering::Relaxed));
+        let context = &self.host.context;
         if owner.host == *context.name() {
             search.note_answer();
             let copy = self.host.disk(disk)?.copy(owner.copy)?;
             let since = copy.ownership().await?;
-            if let Some(seat) = self.seat.get().filter(|_| has_written) {
-                seat.join();
+            if self.requester == Requester::Plain {
+                self.number.get_or_init(|| copy.plain_number());
             }
+            let seat = (self.caller.get())
+                .map(|caller| Seat::new(&copy, Arc::clone(caller), self.numbered(), None));
             let stamp = (self.plain_guest.get())
                 .and_then(|_| newcomers::stamp(&self.host, &copy, context.name()));
             return (self.accepts_size(copy.volume.size_bytes()))
-                .then_some((Route::Local(copy, since), stamp));
+                .then_some((Route::Local(copy, since, seat), stamp));
         }
         let session_number = self.group.session_number();
         let session = Session {
@@ -570,15 +581,24 @@ impl OwnerProxy {
             is_known: is_served || *self.known_to.lock() == Some(owner.copy),
             has_write: Arc::strong_count(&self.writes) > 1,
         };
-        let ticket = self.ticket();
+        let relay = self.caller.get().map(|it| it.to_relay());
+        let ticket = relay.as_ref().and_then(|it| it.ticket);
+        let is_unnamed = relay.is_some() && !context.has_version(Version::ADDITIONS);
         let request = match self.plain_guest.get() {
-            _ if let Some(seat) = self.seat.get() => PeerRequest::RelayFrom {
+            _ if let Some(relay) = relay.filter(|_| is_unnamed) => PeerRequest::RelayFrom {
                 session,
                 cert_proof,
                 standing,
-                address: seat.client.address,
-                has_written,
+                address: relay.address,
+                has_written: relay.has_written && relay.is_in_sight,
                 ticket,
+            },
+            _ if let Some(relay) = relay => PeerRequest::RelayNamed {
+                session,
+                number: self.number.get().copied(),
+                cert_proof,
+                standing,
+                relay,
             },
             None => PeerRequest::Forward {
                 session,
@@ -602,7 +622,7 @@ impl OwnerProxy {
             Err(_) => search.note_failure(&owner.host),
             Ok(_) => {}
         }
-        let (connection, no_loss_since, reverts) = match dialled {
+        let (connection, no_loss_since) = match dialled {
             Ok((
                 connection,
                 PeerResponse::Forward {
@@ -610,16 +630,24 @@ impl OwnerProxy {
                     size_bytes,
                 },
                 _,
-            )) if self.accepts_size(size_bytes) => (connection, no_loss_since, 0),
+            )) if self.accepts_size(size_bytes) => (connection, no_loss_since),
             Ok((
                 connection,
-                PeerResponse::ForwardReverted {
+                PeerResponse::RelayNamed {
                     no_loss_since,
                     size_bytes,
-                    reverts,
+                    number,
+                    has_rival,
                 },
                 _,
-            )) if self.accepts_size(size_bytes) => (connection, no_loss_since, reverts),
+            )) if self.accepts_size(size_bytes) => {
+                self.number.get_or_init(|| number);
+                self.caller
+                    .get()
+                    .filter(|_| has_rival)
+                    .inspect(|it| it.watch());
+                (connection, no_loss_since)
+            }
             Ok((_, PeerResponse::Moved(redirect), _)) if redirect.epoch > owner.epoch => {
                 *self.redirect.lock() = Some(redirect);
                 return None;
@@ -659,7 +687,7 @@ impl OwnerProxy {
         ));
         let remote = Remote {
             owner: owner.copy,
-            reverts,
+            is_unnamed,
             session_number,
             ticket,
             pacer: Pacer::new(context, &owner.host, overhead(&connection))
@@ -680,28 +708,31 @@ impl OwnerProxy {
     /// writer. The owner sees only this agent, and would keep a dead guest's successor waiting until TCP gives up.
     async fn await_sign_of_life(&self, guest: &Guest, since: ConnectionNumber) -> io::Result<()> {
         let mut proved = std::pin::pin!(guest.outlive(since));
-        if let Ok(outcome) = timeout(SILENCE_MAX, &mut proved).await {
+        if let Ok(outcome) = timeout(WRITER_SILENCE_MAX, &mut proved).await {
             return outcome;
         }
-        if self.has_written.swap(false, Ordering::Relaxed)
+        let caller = self.caller.get();
+        if caller.is_some_and(|it| it.set_in_sight(false) && it.has_written())
             && let Some(Route::Remote(remote, _)) = self.route.lock().as_deref()
         {
-            // The place ends with the session, and the next one does not claim it.
+            // The seat ends with the session, and the next one does not take another.
             SockRef::from(&remote.socket).shutdown(Shutdown::Both).ok();
         }
-        proved.await
+        proved.await?;
+        caller.inspect(|it| _ = it.set_in_sight(true));
+        Ok(())
     }
 
     fn ticket(&self) -> Option<Ticket> {
-        self.seat.get()?.ticket()
+        self.caller.get()?.ticket()
     }
 
     /// Returns the route of a writer that has gone, unless a write of it may still be on the way there.
     fn route_for_goodbye(&self) -> Option<Arc<Route>> {
-        let is_idle =
-            self.has_written.load(Ordering::Relaxed) && Arc::strong_count(&self.writes) == 1;
+        let is_idle = self.caller.get().is_some_and(|it| it.has_written())
+            && Arc::strong_count(&self.writes) == 1;
         (self.route.lock().clone()).filter(|route| {
-            matches!(&**route, Route::Remote(it, _) if is_idle && it.session_number == self.group.session_number())
+            matches!(&**route, Route::Remote(it, _) if is_idle && it.is_unnamed && it.session_number == self.group.session_number())
         })
     }
 
@@ -825,9 +856,6 @@ impl BlockDevice for OwnerProxy {
         let mut search = None;
         let _write = request.is_write().then(|| Arc::clone(&self.writes));
         let refusal = loop {
-            if let Some(route) = &route {
-                self.reverts_seen.check(requester, || route.reverts())?;
-            }
             let routed_at = ConnectionNumber(self.routed_at.load(Ordering::SeqCst));
             if let Some(guest) = self.plain_guest.get()
                 && request.is_write()
@@ -852,23 +880,18 @@ impl BlockDevice for OwnerProxy {
                 _ if foreseen.is_some() => foreseen.map(Err),
                 None => None,
                 // A forced start can end the write session of an owner that goes on serving.
-                Some(Route::Local(copy, since)) if copy.local_role().has_session_after(*since) => {
+                Some(Route::Local(copy, since, _))
+                    if copy.local_role().has_session_after(*since) =>
+                {
                     Some(Err(Error::NotOwner))
                 }
-                Some(Route::Local(copy, _)) => {
+                Some(Route::Local(copy, _, seat)) => {
                     // The record may be larger than the copy, which would not track such a write.
                     if copy.volume.size_bytes() < self.size_bytes() {
                         request.check(&OwnCopy::new(Arc::clone(copy), requester))?;
                     }
-                    Some(
-                        match self.seat.get().map(|seat| seat.admit(copy, &request)) {
-                            Some(Err(refusal)) => Err(refusal),
-                            _ => {
-                                copy.execute(requester, request.clone(), self.hung_up.cancelled())
-                                    .await
-                            }
-                        },
-                    )
+                    let (seat, request) = (seat.as_ref(), request.clone());
+                    Some(seats::execute(seat, copy, self.numbered(), request, &self.hung_up).await)
                 }
                 // A revoked write could still overtake a write that was sent on this session. A write that has waited
                 // needs a session that has its ticket.
@@ -880,6 +903,10 @@ impl BlockDevice for OwnerProxy {
                     Some(Err(Error::NotOwner))
                 }
                 Some(Route::Remote(remote, _)) => {
+                    self.caller
+                        .get()
+                        .filter(|_| request.is_write())
+                        .inspect(|it| it.note_try());
                     counted.get_or_insert_with(|| self.outstanding.add(&request));
                     let forwarded = self.hung_up.run_until_cancelled(self.forward(
                         remote,
@@ -903,8 +930,10 @@ impl BlockDevice for OwnerProxy {
                         && (request.is_write() || matches!(request, Request::Read { .. }))
                     {
                         self.is_served.store(true, Ordering::Relaxed);
-                        self.has_written
-                            .fetch_or(request.is_write(), Ordering::Relaxed);
+                        self.caller
+                            .get()
+                            .filter(|_| request.is_write())
+                            .inspect(|it| it.note_write());
                     }
                     return reply;
                 }
@@ -1001,7 +1030,7 @@ impl BlockDevice for Follower {
             let has_moved = tenure.is_cancelled() && !proxy.hung_up.is_cancelled();
             let route = proxy.route_for_goodbye().filter(|_| !has_moved);
             drop(proxy);
-            // The owner then does not keep the writer's place for another session.
+            // An owner that speaks version 12 gets no other farewell.
             if let Some(Route::Remote(remote, _)) = route.as_deref() {
                 timeout(RETRY_MAX, remote.client.say_goodbye()).await.ok();
             }
