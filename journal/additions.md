@@ -44,4 +44,4 @@ These tests went with the code for version 11 that they tested:
 - snapshots and a rollout's safeguards being refused before the finish, and a soak that cannot be stored;
 - this command line's words for a leader that does not soak;
 - a clone of a template that its owner still serves in place;
-- a common point's way back to undo files. Their way forward is still tested, from a real 7fea7fea.
+- a common point's way back to undo files. Their way forward is still tested, from a real 7fea7fea, and from stored files under crashes.

@@ -1,4 +1,4 @@
-"""A disk with no standby is still in the file that version 9 imported, and one sector of that file cannot be read. The last release serves
+"""A disk with no standby is still in the file that version 9 imported, and one sector of that file cannot be read. Version 11 serves
 all other sectors. After the upgrade this one must do so too, also after a restart and a move, and must give an error for the bad sector.
 
 With `sync` or `async`, such a standby has that sector, which must not be given up then."""
@@ -16,8 +16,9 @@ with open(file, 'wb') as image: image.write(data); image.flush(); os.fsync(image
 await_('the import', lambda: not sp.run([ash.binary, 'disk', 'import', 'db', '--path', file, '--host', 'ash'], env=ENV, capture_output=True, check=False).returncode)
 ash.stop(); birch.stop(); old.terminate(); old.wait()
 
-ash.binary, birch.binary = releases.previous_binary(), BIN
-ash.boot(); birch.boot(); start(); await_('the disk', lambda: show('db')['serving'])
+ash.binary, birch.binary = releases.version_11_binary(), releases.previous_binary()
+def controller(binary): return spawn([binary, 'controller', '--listen', '10.9.0.100:7400', '--store', f'{ROOT}/store'], 'ctl')
+old = controller(birch.binary); ash.boot(); birch.boot(); await_('the disk', lambda: show('db')['serving'])
 if HAS_STANDBY: tw('standby add db --to birch' + ' --sync' * ('sync' in sys.argv)); await_('the standby', lambda: show('db')['standby']['state'] == 'current')
 time.sleep(3); ash.drive['unreadable'] = ash.drive.place(file, AT)
 def parts(): return [get('db', AT, 0), get('db', 512, AT), get('db', 3584, AT + 512), get('db', 7 * MIB - 4096, AT + 4096)]
@@ -28,7 +29,8 @@ def expect_all(when):
     if not until(lambda: show('db')['serving'] and path('db', show('db')['owner']) != file, 90): verdict(True, f'{when} the disk is not served: {tw("alerts")}', '')
     if (found := parts()) != wanted: verdict(True, f'{when} these parts are right: {[a == b for a, b in zip(found, wanted)]}', '')
 
-ash.stop(); ash.drive.unmount(); ash.is_mounted, ash.binary = False, BIN; ash.boot()
+ash.stop(); ash.drive.unmount(); ash.is_mounted, ash.binary = False, BIN
+old.terminate(); old.wait(); controller(BIN); ash.boot()
 if 'async' in sys.argv:
     await_('the alert', lambda: 'copy_error' in alerts())
     if until(lambda: path('db', 'ash') != file, 40): expect_all('beside an async standby')

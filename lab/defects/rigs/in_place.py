@@ -1,7 +1,8 @@
 """Plays a story on a disk that version 9 has imported in place, if the story is given the argument `in-place`.
 
 The story imports this before its rig, and calls `upgrade` after its imports. Until then its daemons run version 9. Afterwards the agent of ash
-runs the last release that can serve a file in place, and holds it there. Its next start, and every other daemon, has this version.
+runs the last release that can serve a file in place, and holds it there, while every other daemon runs the previous release.
+At its next start it has this version, and so has the controller.
 Without that argument this does nothing."""
 import os
 import subprocess
@@ -21,10 +22,11 @@ IS_IN_PLACE = "STORY_IN_PLACE" in os.environ
 UPGRADE_SECONDS, LAST_IN_PLACE_VERSION = 60, 11
 Popen = subprocess.Popen
 daemons: list["Process"] = []
+is_held = False
 
 
 class Process(Popen):
-    """A process that runs version 9 in place of this one."""
+    """A process that runs an earlier release in place of this one."""
 
     def __init__(self, command: Any, **options: Any) -> None:
         words = [] if isinstance(command, str) else [str(word) for word in command]
@@ -34,9 +36,13 @@ class Process(Popen):
             # A story may change its environment once the daemon has started.
             self.restart = words, {**options, "env": dict(options.get("env") or os.environ)}
             daemons.append(self)
-        if program:
+        if is_held and self in daemons and is_ash(self):
+            upgrade_controllers()
+        elif is_held and self in daemons:
+            command = [PREVIOUS if word == program else word for word in words]
+        elif program and not is_held:
             command = [VERSION_9 if word == program else word for word in words]
-        elif isinstance(command, str):
+        elif isinstance(command, str) and not is_held:
             command = command.replace(CURRENT, VERSION_9)
         super().__init__(command, **options)
 
@@ -53,19 +59,29 @@ def restart(daemon: Process, binary: str) -> None:
     Popen.__init__(daemon, [binary if os.path.abspath(word) == CURRENT else word for word in words], **options)
 
 
+def upgrade_controllers() -> None:
+    """This version takes the registry over, because the last agent of version 11 has fallen silent."""
+    subprocess.Popen = Popen
+    for daemon in [it for it in daemons if "controller" in it.restart[0] and not is_ash(it) and it.poll() is None]:
+        daemon.terminate()
+        daemon.wait(UPGRADE_SECONDS)
+        restart(daemon, CURRENT)
+
+
 def upgrade(tw: Callable[[str], Any]) -> None:
     """Restarts each daemon, and waits until every disk is served again. `tw` is the rig's."""
+    global is_held
     if not IS_IN_PLACE:
         return
     epochs = {disk["name"]: disk["epoch"] for disk in tw("disk list")}
-    subprocess.Popen = Popen
+    is_held = True
     running = [daemon for daemon in daemons if daemon.poll() is None]
     for daemon in running:
         daemon.terminate()
     for daemon in running:
         daemon.wait(UPGRADE_SECONDS)
     for daemon in running:
-        restart(daemon, LAST_IN_PLACE if is_ash(daemon) else CURRENT)
+        restart(daemon, LAST_IN_PLACE if is_ash(daemon) else PREVIOUS)
 
     def is_done() -> bool:
         is_upgraded = all(host["version"] >= LAST_IN_PLACE_VERSION for host in tw("upgrade status")["hosts"])
@@ -84,6 +100,7 @@ def upgrade_ash(tw: Callable[[str], Any]) -> None:
     for daemon in [it for it in daemons if is_ash(it) and it.poll() is None]:
         daemon.terminate()
         daemon.wait(UPGRADE_SECONDS)
+        upgrade_controllers()
         restart(daemon, CURRENT)
         deadline = time.monotonic() + UPGRADE_SECONDS
         while any(host["version"] == LAST_IN_PLACE_VERSION for host in tw("upgrade status")["hosts"]):
@@ -93,5 +110,5 @@ def upgrade_ash(tw: Callable[[str], Any]) -> None:
 
 if IS_IN_PLACE:
     CURRENT, VERSION_9 = os.path.abspath(os.environ.get("TIDEWATER_BINARY", "target/debug/tidewater")), releases.version_9_binary()
-    LAST_IN_PLACE = releases.binary_of("7fea7fea")
+    LAST_IN_PLACE, PREVIOUS = releases.version_11_binary(), releases.previous_binary()
     subprocess.Popen = Process

@@ -27,7 +27,7 @@ guests['sound'].close(); assert until(lambda: 'started' in log('ash') and disk('
 guests['sound'].connect(guests['sound'].path, start=False)
 guests |= {story: boot(story) for story in ('before', 'after')}
 guests['before'].stop()
-assert tw('upgrade status')['cluster_version'] == 11
+assert tw('upgrade status')['cluster_version'] == 12
 assert until(lambda: run('upgrade finish').returncode == 0, 30, 0.5)
 guests['control'] = boot('control')
 guests['after'].stop(); guests['control'].stop()

@@ -10,10 +10,10 @@ from rigs import cluster
 from rigs import fleet_rig
 
 # isort: split
-from rigs.releases import previous_binary, version_10_binary
+from rigs.releases import version_10_binary, version_11_binary
 
 OLD = BIN if IS_CONTROL else version_10_binary()
-cluster.BIN, fleet_rig.BIN = BIN if IS_CONTROL else previous_binary(), OLD
+cluster.BIN, fleet_rig.BIN = BIN if IS_CONTROL else version_11_binary(), OLD
 add_host('ash'); add_host('birch'); start_controller()
 rollout = tw('rollout start --host ash --max-out 1 --no-reboot')['id']; await_turn(rollout, 'ash', 'ready')
 tw(f'rollout take {rollout} --host ash'); say(f'rollout done {rollout} --host ash --failed'); await_turn(rollout, 'ash', 'failed', 5)

@@ -3,6 +3,7 @@ until after `upgrade finish`. This needs the executable of `scripts/build-previo
 
 from functools import partial
 
+from rigs import releases
 from rigs import upgrades as common
 
 # isort: split
@@ -31,7 +32,7 @@ def idle_guest(has_booted_late: bool) -> Hypervisor:
     vm = launch(attachment)
     assert vm.writes(1), "the guest cannot write"
     assert until(lambda: not is_safe())
-    for binary in common.version_10_binary(), common.previous_binary():
+    for binary in common.version_10_binary(), releases.version_11_binary(), releases.previous_binary():
         replace_daemons(binary)
         assert until(lambda: tw("upgrade finish"), 30, 0.5)
     replace_daemons(CURRENT)

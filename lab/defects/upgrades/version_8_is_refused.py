@@ -55,7 +55,7 @@ files = contents(f'{ROOT}/ash')
 if not (stops(agent('ash', '--reserve', '8M')) and 'upgrade finish' in log('ash') and contents(f'{ROOT}/ash') == files):
     verdict(True, 'a new agent has joined a cluster of version 8, has changed its files, or gives no advice', '')
 kill(controllers[0])
-if not (stops(controller(store=STORE)) and 'Run version 11 everywhere first' in log('ctl0')):
+if not (stops(controller(store=STORE)) and 'Run version 12 everywhere first' in log('ctl0')):
     verdict(True, 'a new controller runs a cluster of version 8, or gives no advice', '')
 
 controller(store=STORE, binary=OLD)
@@ -68,5 +68,5 @@ kill(agents['ash']['p'])
 common.rig.BIN = BIN
 controller(store=STORE)
 restart('ash', BIN)
-assert until(lambda: [host['version'] for host in tw('upgrade status')['hosts']] == [12], 30, 0.2)
+assert until(lambda: [host['version'] for host in tw('upgrade status')['hosts']] == [13], 30, 0.2)
 verdict(conn('ash', 'db').pread(4096, 0) != b'a' * 4096, 'the disk has lost a write on its way from version 8', 'version 8 is refused, and the advice works')

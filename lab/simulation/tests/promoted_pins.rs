@@ -181,38 +181,6 @@ fn a_large_trim_leaves_little_to_be_saved_while_later_requests_wait() {
     assert!(check_cut(&volume));
 }
 
-#[test]
-fn a_cut_survives_its_conversion_for_the_previous_release_and_back() {
-    seeds(0..300, || {
-        let (disk, mut volume) = winner();
-        for round in 0..4 {
-            serve(&volume, fastrand::bool()).unwrap();
-            volume.expect_earlier_release();
-            let crash = [Fault::Kill, Fault::PowerCut][fastrand::usize(..2)];
-            disk.arm(
-                crash,
-                if round == 0 {
-                    u32::MAX
-                } else {
-                    fastrand::u32(..200)
-                },
-            );
-            volume.close().ok();
-            let has = |name: &str| disk.list().iter().any(|(it, _)| it == name);
-            assert!(disk.is_down() || (has("undo.0") && !has("layer.0") && !has("history")));
-            disk.crash(crash);
-            disk.restart();
-            disk.arm(crash, fastrand::u32(..200));
-            Volume::open(Arc::new(disk.clone())).ok();
-            disk.crash(crash);
-            disk.restart();
-            volume = Arc::new(Volume::open(Arc::new(disk.clone())).unwrap().unwrap());
-            assert!(check_cut(&volume), "the cut was lost");
-            assert!(!has("undo.0") && !has("layer.1"));
-        }
-    });
-}
-
 /// Returns a standby whose pin has a layer, and whose journal holds a write that must be saved there.
 fn standby_about_to_save() -> (Disk, Arc<Volume>) {
     let (disk, volume) = standby_with(Limits::default());

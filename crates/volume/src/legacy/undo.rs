@@ -1,4 +1,4 @@
-//! The undo files in which version 11 keeps the old blocks of its pins, and their conversion to and from layers.
+//! The undo files in which version 11 keeps the old blocks of its pins, and their conversion to layers.
 //!
 //! Invariant: the list of pins says which of the two counts, and the other goes only once that is stored. Suppose that a crash
 //! interrupts the conversion at an opening. The list still names the undo files, so the next opening drops the layers and starts again.
@@ -7,17 +7,15 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::PINS_MAX;
 
-use crate::history::{FrozenView, Holder, Terms};
+use crate::history::Holder;
 use crate::image::Image;
 use crate::replica::spill::{PIECE_BYTES, Spill};
-use crate::state::RecoveryPoint;
-use crate::storage::{Directory, expect_room};
-use crate::units::{BLOCK_BYTES, BlockRange, block_count, in_memory, pieces};
+use crate::storage::Directory;
+use crate::units::in_memory;
 use crate::write_op::WriteOp;
 
 /// The data, the index and the checksums of each undo file. They have the format of a spill.
@@ -79,35 +77,6 @@ impl UndoState {
             ))
         });
         image.history().import(image, holder, self.size_bytes, old)
-    }
-
-    /// Durably makes undo file `number` of the instant that `holder` keeps. The image must not change afterwards.
-    pub(super) fn export(
-        directory: &dyn Directory,
-        image: &Arc<Image>,
-        holder: Holder,
-        number: usize,
-    ) -> io::Result<Self> {
-        let view = FrozenView::open_held(image, holder, RecoveryPoint::default(), Terms::from(0))?;
-        let view = view.ok_or(io::ErrorKind::NotFound)?;
-        let size_bytes = view.size_bytes();
-        let mut spill = Spill::create(directory, UNDO_FILES[number], size_bytes)?;
-        for window in BlockRange::new(0, block_count(size_bytes)).pieces((1 << 30) / BLOCK_BYTES) {
-            let saved = view.saved_in(&window.to_bytes(size_bytes))?;
-            for piece in saved.into_iter().flat_map(|it| pieces(it, PIECE_BYTES)) {
-                expect_room(directory, piece.end - piece.start)?;
-                let data = view
-                    .read_with_marks(piece.clone())
-                    .map_err(io::Error::other)?;
-                spill.put_all(&Vec::from_iter(WriteOp::sparse(piece.start, &data.into())))?;
-            }
-        }
-        Ok(Self {
-            number,
-            size_bytes,
-            salt: spill.salt(),
-            index_bytes: spill.sync_index()?,
-        })
     }
 }
 

@@ -203,28 +203,6 @@ impl Pins {
         Ok(())
     }
 
-    /// Undoes [`Pins::import_undo_files`], unless the history has other holders too. The image must not change any more.
-    pub(super) fn store_as_undo_files(&mut self) -> io::Result<()> {
-        self.forget_given_up();
-        let holders = self.image.history().holders();
-        if holders.is_empty() || !holders.iter().all(|it| matches!(it, Holder::Pin(_))) {
-            return Ok(());
-        }
-        self.expect_known()?;
-        self.is_unknown = true;
-        for (number, pin) in self
-            .pins
-            .iter_mut()
-            .filter(|it| !it.is_in_log())
-            .enumerate()
-        {
-            let state = UndoState::export(&*self.directory, &self.image, pin.holder(), number);
-            pin.undo = Some(state.inspect_err(|_| drop(undo::remove_all(&*self.directory)))?);
-        }
-        self.store()?;
-        self.image.history().release(&self.image, |_| true)
-    }
-
     /// Forgets the pins that the history has had to give up.
     fn forget_given_up(&mut self) {
         let holders = self.image.history().holders();

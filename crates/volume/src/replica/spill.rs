@@ -280,13 +280,6 @@ impl Spill {
         holes.chain(read).find_map(Result::transpose).transpose()
     }
 
-    /// Stages `writes`, which together must cover whole blocks. After an error none of them counts.
-    pub(super) fn put_all(&mut self, writes: &[WriteOp]) -> io::Result<()> {
-        self.write(writes)?;
-        writes.iter().for_each(|write| self.add(write.blocks()));
-        Ok(())
-    }
-
     /// Returns the first run of staged blocks among `blocks`.
     pub(super) fn first_present_in(&self, blocks: BlockRange) -> Option<BlockRange> {
         self.present.next_run(blocks)
@@ -315,10 +308,6 @@ impl Spill {
             index_bytes: self.sync_index()?,
             is_sealed,
         })
-    }
-
-    pub(super) fn salt(&self) -> u64 {
-        self.salt
     }
 
     /// Makes all that is staged durable, and returns the length of the index.

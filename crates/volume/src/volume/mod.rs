@@ -125,8 +125,6 @@ pub struct Volume {
     lost_writes: AtomicBool,
     /// Whether the copy has won an epoch since it was opened, and so has told the registry of any such loss.
     has_won: AtomicBool,
-    /// See [`Volume::expect_earlier_release`].
-    may_go_back: AtomicBool,
     /// Whether the image was found to be older than the state file when the copy was opened.
     is_image_rolled_back: bool,
     /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
@@ -305,7 +303,6 @@ impl Volume {
             last_write: LastWrite::default(),
             lost_writes: (state.get().cache == Cache::Lost).into(),
             has_won: false.into(),
-            may_go_back: false.into(),
             is_image_rolled_back: fit == Fit::RolledBack,
             tracker: RwLock::new(tracker),
             starts_tasks: false.into(),
@@ -731,11 +728,6 @@ impl Volume {
         self.backpressure.grant_to_sync_standbys(Vec::new());
     }
 
-    /// Has [`Volume::close`] leave the pins as version 11 stores them, because that may be next to open the copy.
-    pub fn expect_earlier_release(&self) {
-        self.may_go_back.store(true, Ordering::Relaxed);
-    }
-
     /// Flushes the copy and records whether any write was lost. The gate must be drained for good. After
     /// a success the image itself durably has every write, so another copy may take it over.
     ///
@@ -753,9 +745,6 @@ impl Volume {
         self.last_write.close();
         let was_open = self.state.check_open().is_ok();
         let result = self.flush_and_record_losses();
-        if was_open && result.is_ok() && self.may_go_back.load(Ordering::Relaxed) {
-            self.replica.store_pins_as_undo_files();
-        }
         self.image.history().close();
         if let Some(Err(error)) = self.image.checksums().map(|it| it.close()) {
             tracing::warn!(%error, "some checksums will have to be computed anew");

@@ -47,13 +47,6 @@ impl Replica {
         }
     }
 
-    /// Leaves the pins of a copy that is being closed as version 11 stores them. It blocks.
-    pub(crate) fn store_pins_as_undo_files(&self) {
-        if let Err(error) = self.folder.lock().pins.store_as_undo_files() {
-            tracing::warn!(%error, "the previous release would give up this copy's common point");
-        }
-    }
-
     /// Pins the marked cuts that have become durable.
     pub(in crate::replica) fn pin_marked_cuts(&self) -> io::Result<()> {
         self.with_pins(|folder, ends| {
