@@ -19,10 +19,10 @@ pub(crate) struct Point {
     /// The cluster's name for the backup, which has the archive's id.
     pub(crate) backup: BackupName,
     /// Tells that backup from any other that takes its name. Earlier releases have stored neither this nor the next.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) backup_id: Option<String>,
     /// The newest point of each other series of these disks, just before this one's instant. It orders them without a clock.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) follows: Option<BTreeMap<String, String>>,
     pub(crate) disks: Vec<StoredDisk>,
 }
