@@ -94,6 +94,8 @@ pub(crate) struct Controller {
     pub postdated: crate::postdated::Postdated,
     /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
+    /// Whether the leader lives, and only this controller cannot reach it.
+    pub is_cut_off: watch::Sender<bool>,
     pub followers: Followers,
     /// The addresses of the other followers, as the last leader has listed them.
     pub fellows: Mutex<Vec<String>>,
@@ -276,6 +278,7 @@ impl Controller {
             inspections: Mutex::default(),
             postdated: Default::default(),
             leader: watch::Sender::new(Leader::Unknown),
+            is_cut_off: watch::Sender::new(false),
             followers: Followers::default(),
             fellows: Mutex::default(),
             warm_start: Default::default(),

@@ -53,7 +53,7 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(4);
 /// make the whole fleet connect anew.
 const LEADER_TIMEOUT_OF_REPORTS: Duration = Duration::from_millis(700);
 /// In a large fleet, reports that can wait and requests for orders outlast an election instead, unless this controller
-/// has not read the registry for the next time. They would otherwise go to the other controllers, which have no leader either.
+/// has not read the registry for the next time, or is cut off from a leader that lives. They would otherwise go to the other controllers, which have no leader either.
 const LEADER_TIMEOUT_IF_LARGE: Duration = Duration::from_secs(5);
 const REGISTRY_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// How often a change that is still running checks the registry. The value is a judgement.
@@ -113,6 +113,9 @@ pub(super) async fn admit(
     };
     let mut leader = controller.leader.subscribe();
     let (mut deadline, mut early_report) = (None, None);
+    // The other controllers may reach the leader, so a request that was waiting for an election goes to them.
+    let mut cut_off = controller.is_cut_off.subscribe();
+    let is_held = outlasts_election(&controller, &parts);
     let mut unheard = access::reporting_host(&parts.method, parts.uri.path());
     let reminder = loop {
         let known = leader.borrow_and_update().clone();
@@ -173,8 +176,10 @@ pub(super) async fn admit(
         tokio::select! {
             _ = next_leader.changed() => {}
             () = sleep_until(retry_at) => {}
+            _ = cut_off.changed() => {}
         }
-        if Instant::now() >= deadline && *leader.borrow() != Leader::This {
+        let is_over = Instant::now() >= deadline || (is_held && *cut_off.borrow());
+        if is_over && *leader.borrow() != Leader::This {
             match route {
                 RouteTo::LeaderIfAny => break None,
                 _ => {
@@ -272,6 +277,7 @@ fn outlasts_election(controller: &Controller, parts: &Parts) -> bool {
         _ => signs_of_life::can_wait(controller, &parts.headers),
     };
     can_wait
+        && !*controller.is_cut_off.borrow()
         && access::is_routine(parts.uri.path())
         && (controller.confirmed_at.lock()).is_some_and(|at| at.elapsed() < REGISTRY_SILENCE_MAX)
 }

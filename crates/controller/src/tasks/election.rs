@@ -19,6 +19,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// value is a judgement, and was not measured.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A leader that is still elected after it has been out of reach for this long has renewed its lease of three seconds.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(3250);
 /// How long a leader must have been isolated before it looks for complaints, and how long a follower
 /// must have failed to reach it before each complaint. The value is a judgement.
 const ISOLATION: Duration = Duration::from_secs(2);
@@ -180,6 +182,7 @@ pub(crate) fn set_leading(controller: &Controller, leading: bool) {
     state.fleet =
         (warm.flatten()).unwrap_or_else(|| state.fleet.renewed(&state.catalog, &state.catalog));
     state.leading = leading;
+    controller.is_cut_off.send_replace(false);
     controller.leader.send_replace(if leading {
         Leader::This
     } else {
@@ -189,13 +192,20 @@ pub(crate) fn set_leading(controller: &Controller, leading: bool) {
 
 /// Keeps [`Controller::leader`] current while another controller leads. It never returns.
 async fn track_leader(controller: &Controller, has_made_way: &AtomicBool) {
-    let mut waiting_since = Instant::now();
+    let (mut waiting_since, mut reached_at) = (Instant::now(), Instant::now());
     loop {
         let mut is_unreachable = false;
         let elected = timeout(PROBE_TIMEOUT, controller.store.registry.leader()).await;
         let leader = match elected {
             Ok(Ok(Some(other))) if other != controller.address => {
-                is_unreachable = !is_reachable(controller, &other).await;
+                is_unreachable = tokio::select! {
+                    is_reachable = is_reachable(controller, &other) => !is_reachable,
+                    () = watch_lease(controller, &other, reached_at) => {
+                        reached_at = Instant::now();
+                        controller.is_cut_off.send_replace(false);
+                        continue;
+                    }
+                };
                 has_made_way.fetch_and(is_unreachable, Relaxed);
                 match is_unreachable {
                     true => Leader::Unknown,
@@ -216,7 +226,8 @@ async fn track_leader(controller: &Controller, has_made_way: &AtomicBool) {
             .leader
             .send_if_modified(|known| std::mem::replace(known, leader.clone()) != leader);
         if !is_unreachable {
-            waiting_since = Instant::now();
+            (waiting_since, reached_at) = (Instant::now(), Instant::now());
+            controller.is_cut_off.send_if_modified(std::mem::take);
         } else if waiting_since.elapsed() >= ISOLATION {
             let hosts = controller.stranded_hosts.names();
             let complaint = timeout(PROBE_TIMEOUT, controller.store.registry.complain(&hosts));
@@ -226,8 +237,29 @@ async fn track_leader(controller: &Controller, has_made_way: &AtomicBool) {
             waiting_since = Instant::now();
         }
         controller.warm_start.expire();
+        if is_unreachable {
+            note_if_cut_off(controller, reached_at);
+        }
         sleep(LOOK_INTERVAL).await;
     }
+}
+
+/// Returns once the registry names another leader than `address`, or none. A probe of one that has lost power would take seconds.
+async fn watch_lease(controller: &Controller, address: &str, reached_at: Instant) {
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        match controller.store.registry.leader().await {
+            Ok(Some(leader)) if leader == address => note_if_cut_off(controller, reached_at),
+            Ok(_) => return,
+            Err(_) => {}
+        }
+    }
+}
+
+/// Call when the registry has just named a leader that was last `reached_at` that time.
+fn note_if_cut_off(controller: &Controller, reached_at: Instant) {
+    let is_cut_off = reached_at.elapsed() >= CUT_OFF_AFTER;
+    (controller.is_cut_off).send_if_modified(|it| std::mem::replace(it, is_cut_off) != is_cut_off);
 }
 
 /// Checks that the leader answers. That also tells the leader of this controller and its version, and this controller

@@ -214,3 +214,38 @@ async fn a_follower_asks_for_a_full_report_and_shares_it_with_the_one_that_is_th
     assert_eq!(receipt.stamp.clock, far.read(|it| it.fleet.stamp().clock));
     assert_eq!(far.read(|it| it.fleet.hosts[&host(0)].copies.len()), 1);
 }
+
+#[tokio::test]
+async fn a_follower_that_finds_itself_cut_off_lets_a_waiting_report_go_to_another_controller() {
+    let directory = tempfile::tempdir().unwrap();
+    let (near, address) = serve(&directory).await;
+    let report = Report {
+        protocol_version: Version::CURRENT,
+        ..report(&near, 0)
+    };
+    let request = (tidewater_api::wire::http_client(&Security::insecure()))
+        .post(format!("http://{address}/v1/agents/h0/report"))
+        .header(tidewater_api::signs_of_life::WAIT_HEADER, "1")
+        .header(
+            tidewater_api::wire::VERSION_HEADER,
+            Version::CURRENT.to_string(),
+        )
+        .json(&report);
+    // Its head comes with the first sign of life.
+    let mut response = request.send().await.unwrap();
+    assert_eq!(response.status(), 202);
+
+    near.is_cut_off.send_replace(true);
+
+    // A report that waited to the end would get nine signs.
+    let mut signs = 0;
+    while response
+        .chunk()
+        .await
+        .unwrap()
+        .is_some_and(|it| it == tidewater_api::signs_of_life::SIGN)
+    {
+        signs += 1;
+    }
+    assert!(signs < 6, "{signs}");
+}
