@@ -13,4 +13,6 @@ Date: 2027-01-10. Status: fixed. Found by a model, trying known suspicions.
 
 **Cost.** One more buffered write for each record, and no sync. A commit on a disk with a log writes no record.
 
-**What remains.** The log is still retired if the reserve is half spent or withheld.
+**Without a reserve.** If that is half spent or withheld, the log is still retired. The next round of upkeep then writes a summary over the retired file, which takes no new blocks.
+
+**What remains.** A crash between those two steps costs every checksum. So does a restart if that summary does not fit, or if the retired file is needed for its list of damaged blocks.

@@ -2,7 +2,8 @@
 //!
 //! Without this file no checksum counts. So it has a [twin](super::twin), and may [take from the reserve](super::room).
 //! Whatever cannot be written to it even so is made good by *retiring* it, which
-//! takes no space: it becomes `sums.old`, of which only the list of damaged blocks counts.
+//! takes no space: it becomes `sums.old`, of which only the list of damaged blocks counts. If that is empty, the next
+//! summary is written over it.
 //!
 //! Known damage outlasts the checksums. While there is any, `sums.old` is a short log with just that list, so the blocks
 //! stay bad even if `sums.log` is itself damaged.
@@ -111,6 +112,13 @@ pub(super) struct LogEnd {
     pub entries: u64,
 }
 
+/// The file in which a log is written before it gets its name.
+pub(super) enum Draft {
+    New,
+    /// It is from [`reclaim_retired`], and so needs no free space. It gets no twin.
+    Reused(Arc<dyn File>),
+}
+
 /// The state of the file.
 #[derive(Debug)]
 pub(super) enum Log {
@@ -203,7 +211,12 @@ impl Log {
                 let stored = match write(directory, writer, &entries) {
                     Err(error) if !is_out_of_space(&error) => {
                         read_entries(file, durable).and_then(|old| {
-                            self.replace(directory, old.into_iter().chain(entries), drop)
+                            self.replace(
+                                directory,
+                                Draft::New,
+                                old.into_iter().chain(entries),
+                                drop,
+                            )
                         })
                     }
                     stored => stored,
@@ -261,6 +274,7 @@ impl Log {
     pub(super) fn replace(
         &mut self,
         directory: &dyn Directory,
+        draft: Draft,
         entries: impl IntoIterator<Item = SumsEntry>,
         announce: impl FnOnce(LogEnd),
     ) -> io::Result<()> {
@@ -272,8 +286,15 @@ impl Log {
             }
         });
         let twin_draft = Path::new(TWIN_DRAFT_FILE);
-        let (mut writer, salt) = write_draft(directory, directory.create(twin_draft).ok(), entries)
-            .inspect_err(|_| drop(directory.remove(twin_draft)))?;
+        let (mut writer, salt) = match draft {
+            Draft::New => write_draft(directory, directory.create(twin_draft).ok(), entries)
+                .inspect_err(|_| drop(directory.remove(twin_draft)))?,
+            Draft::Reused(file) => {
+                let started = start(directory, file, None, entries)?;
+                directory.rename(Path::new(RETIRED_FILE), Path::new(DRAFT_FILE))?;
+                started
+            }
+        };
         let end = LogEnd {
             salt,
             entries: count,
@@ -351,12 +372,29 @@ fn write_draft(
     twin: Option<Arc<dyn File>>,
     entries: impl IntoIterator<Item = SumsEntry>,
 ) -> io::Result<(Writer, u64)> {
-    let (draft, salt) = (Path::new(DRAFT_FILE), directory.salt()?);
+    let draft = Path::new(DRAFT_FILE);
     let file = room::spend(directory, 0, || directory.create(draft))?;
+    start(directory, file, twin, entries).inspect_err(|_| drop(directory.remove(draft)))
+}
+
+/// Returns the file of a retired log that lists no damage, so that it can be overwritten. Its records go on counting for nothing.
+pub(super) fn reclaim_retired(directory: &dyn Directory) -> io::Result<Option<Arc<dyn File>>> {
+    // The file keeps some old records, which would make a twin of theirs pass for the new log's.
+    remove_files(directory, &[TWIN_FILE, TWIN_DRAFT_FILE])?;
+    directory.open(Path::new(RETIRED_FILE))
+}
+
+fn start(
+    directory: &dyn Directory,
+    file: Arc<dyn File>,
+    twin: Option<Arc<dyn File>>,
+    entries: impl IntoIterator<Item = SumsEntry>,
+) -> io::Result<(Writer, u64)> {
+    let salt = directory.salt()?;
     seal::put_on(&*file, 0);
     let mut writer = Writer::new(file, salt);
     writer.set_twin(twin);
-    write(directory, &mut writer, entries).inspect_err(|_| drop(directory.remove(draft)))?;
+    write(directory, &mut writer, entries)?;
     Ok((writer, salt))
 }
 

@@ -511,7 +511,7 @@ impl Checksums {
     /// Like [`Log::append`], and keeps the list of written blocks with the log, wherever a kill strikes.
     fn append(&self, log: &mut Log, entries: Vec<SumsEntry>) -> io::Result<()> {
         // A write may come before the first log, and needs the map of holes all the same.
-        if matches!(log, Log::Absent) {
+        if matches!(log, Log::Absent) && self.image.get().is_some() {
             self.shut_out_older_versions()?;
         }
         self.follow(log, entries.len() as u64);

@@ -15,13 +15,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::listing::Listings;
-use super::log::{self, Log, Settlement, SumsEntry, runs_of};
+use super::log::{self, Draft, Log, Settlement, SumsEntry, runs_of};
 use super::state::State;
 use super::sums::{SumsChange, blocks_of, pages_of};
 use super::table::{self, sums_of};
 use super::{Checksums, TABLE_FILE, room};
 use crate::error::VolumeError;
-use crate::storage::{Access, File, Operation, block_on, is_media_error, read_each_block};
+use crate::storage::{
+    Access, File, Operation, block_on, is_media_error, is_out_of_space, read_each_block,
+};
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, in_memory};
 
 /// A region is closed once it has had no write for one or two periods of this many rounds. A shorter time would leave
@@ -268,14 +270,30 @@ impl Checksums {
         self.image()?.check()?;
         self.shut_out_older_versions()?;
         let state = self.state.lock();
+        let count = state.sums.generations.len() + state.sums.pending.len();
+        // A retired log has the list of damaged blocks.
+        let may_reuse =
+            matches!(*log, Log::Absent) && state.damaged.is_empty() && state.confirmed.is_empty();
+        drop(state);
+        let stored = room::expect(&*self.directory, SUMMARY_BYTES * count as u64)
+            .and_then(|()| self.summarize(&mut log, Draft::New));
+        match stored {
+            Err(error) if is_out_of_space(&error) && may_reuse && matches!(*log, Log::Absent) => {
+                let file = log::reclaim_retired(&*self.directory)?.ok_or(error)?;
+                self.summarize(&mut log, Draft::Reused(file))
+            }
+            stored => stored,
+        }
+    }
+
+    fn summarize(&self, log: &mut Log, draft: Draft) -> io::Result<()> {
+        let state = self.state.lock();
         let generations = state.sums.generations.clone();
-        let bytes_max = SUMMARY_BYTES * (generations.len() + state.sums.pending.len()) as u64;
         let unproven = runs_of(&state.sums.unproven)
             .into_iter()
             .map(SumsChange::Unproven);
         let (settlement, listing) = (self.settlement(&state), state.listings.stored);
         drop(state);
-        room::expect(&*self.directory, bytes_max)?;
         let mut from = 0;
         let pending = std::iter::from_fn(|| {
             let change;
@@ -291,8 +309,8 @@ impl Checksums {
         .chain(listing.map(|it| SumsEntry::Listed(Some(it))))
         .chain([SumsEntry::Settled(settlement)]);
         let announce = |end| self.state.lock().written.expect(end);
-        log.replace(&*self.directory, entries, announce)?;
-        self.follow(&log, 0);
+        log.replace(&*self.directory, draft, entries, announce)?;
+        self.follow(log, 0);
         Ok(())
     }
 

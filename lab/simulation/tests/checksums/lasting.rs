@@ -120,16 +120,23 @@ fn read_errors_of_the_table_that_pass_cost_no_checksum() {
 
 #[test]
 fn a_restart_on_a_full_drive_costs_no_checksum() {
-    seeds(0..20, || {
+    seeds(0..60, || {
         let mut host = Host::filled();
-        host.add_reserve();
+        // Without a reserve the log is retired, and its blocks are used again.
+        fastrand::bool().then(|| host.add_reserve());
+        host.volume.stop_tracking_if_unused().unwrap();
         host.flip(1);
         host.disk.fill();
         for _ in 0..200 {
             host.overwrite(any(&[0, 2, 1005, 2013]));
-            host.sums().keep_up().unwrap();
+            let kept_up = host.sums().keep_up();
+            assert!(kept_up.is_ok() || host.reserve.is_none());
         }
-        host.stop_and_start();
+        host.volume.close().unwrap();
+        if host.reserve.is_none() {
+            host.disk.make_room();
+        }
+        host.crash();
         assert_eq!(host.sums().unproven_bytes(), 0);
         assert_eq!(host.failing_blocks(), [1]);
     });
