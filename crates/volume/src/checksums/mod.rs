@@ -177,6 +177,9 @@ impl Checksums {
         if let Some(end) = log.end() {
             if let Some(listed) = Written::recover(&**directory, end)? {
                 let written = listed.blocks();
+                // The list does not last, so a settling must close what the log calls open, even if nothing has changed.
+                (state.unlogged)
+                    .extend((!last.open.is_empty()).then(|| SumsChange::Scattered(Vec::new())));
                 last.open = runs_of(&written);
                 if let Some(modified) = crash.cached() {
                     changes = listed.into_changes(&file, modified)?;

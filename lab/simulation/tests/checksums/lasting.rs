@@ -103,6 +103,20 @@ fn damage_to_any_byte_of_the_log_costs_no_checksum() {
 }
 
 #[test]
+fn a_restart_of_an_idle_disk_after_a_kill_costs_no_checksum() {
+    seeds(0..20, || {
+        let mut host = Host::filled();
+        host.volume.stop_tracking_if_unused().unwrap();
+        host.overwrite(0);
+        host.sums().keep_up().unwrap();
+        host.disk.crash(Fault::Kill);
+        host.start(false);
+        host.stop_and_start();
+        assert_eq!(host.sums().unproven_bytes(), 0);
+    });
+}
+
+#[test]
 fn read_errors_of_the_table_that_pass_cost_no_checksum() {
     seeds(0..30, || {
         let mut host = Host::filled();
