@@ -154,6 +154,15 @@ impl Network {
         Ok(())
     }
 
+    /// Lets `bytes` more through from `sender` to `receiver`, and silently drops the rest. The next change of the
+    /// receiver's blocks ends that.
+    pub fn block_after(&self, sender: &Place, receiver: &Place, bytes: u64) -> Result<()> {
+        self.wiring.lock().filter(receiver)?;
+        let from = sender.address();
+        let rule = format!("add rule ip faults input ip saddr {from} quota over {bytes} bytes drop");
+        receiver.command("nft").arg(rule).run().map(drop)
+    }
+
     /// Ends the blocks from `senders` to `receivers`, and leaves all others in force.
     pub fn unblock(&self, senders: &[&Place], receivers: &[&Place]) -> Result<()> {
         let mut wiring = self.wiring.lock();

@@ -1,11 +1,13 @@
 //! `failover --rack`, its dry run, and losses that an operator accepts.
 
+use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
-use tidewater_rig::{Builder, Cluster, StandbyState, TIMEOUT, built_binary, wait_until};
+use tidewater_rig::{Builder, Cluster, Node, StandbyState, TIMEOUT, built_binary, wait_until};
 
 use crate::harness::{ClusterExt, MIB, finish, hosts_in_memory, run_scenario};
 use crate::in_sync::{InSync, run_with_sync_standbys};
@@ -216,6 +218,18 @@ fn no_loss_is_accepted_while_the_owner_still_streams_to_its_standby() -> Result<
     })
 }
 
+/// How much the logs of the host's standbys hold, other than zeroes.
+fn staged_bytes(host: &Node) -> Result<u64> {
+    let is_log = |path: &PathBuf| path.ends_with("standby.0") || path.ends_with("standby.1");
+    let mut blocks = 0;
+    for path in host.data_files()?.into_iter().filter(is_log) {
+        // A new stream replaces these files.
+        let log = fs::read(host.data_dir().join(path)).unwrap_or_default();
+        blocks += log.chunks_exact(4096).filter(|it| **it != [0; 4096]).count() as u64;
+    }
+    Ok(4096 * blocks)
+}
+
 #[test]
 fn a_standby_that_has_restarted_in_a_catch_up_takes_over_at_its_last_point() -> Result<()> {
     run_scenario(hosts_in_memory()?.namespaces().egress_mbit(20), |cluster| {
@@ -230,10 +244,12 @@ fn a_standby_that_has_restarted_in_a_catch_up_takes_over_at_its_last_point() -> 
             fastrand::fill(&mut noise);
             guest.write(offset * MIB, &noise)?;
         }
-        cluster.node("cedar").start()?;
+        // The link fails for good in the middle of the catch-up, so the standby stays there however late the test looks.
+        let [ash, cedar] = ["ash", "cedar"].map(|it| cluster.node(it));
+        (cluster.network()).block_after(ash.place(), cedar.place(), 12 * MIB)?;
+        cedar.start()?;
         wait_until("a part of the catch-up", TIMEOUT, || {
-            let lacking = cluster.operate("disk show db")?["standby"]["bytes_remaining"].as_u64();
-            Ok(lacking.is_some_and(|it| (4 * MIB..14 * MIB).contains(&it)))
+            Ok(staged_bytes(cedar)? >= 2 * MIB)
         })?;
         cluster.node("ash").kill();
         cluster.node("cedar").kill();
