@@ -114,11 +114,17 @@ impl Transaction {
         condition_bytes.chain(write_bytes).sum()
     }
 
+    /// Whether the transaction would fit if it had so many more `operations` and `bytes`.
+    pub fn has_room_for(&self, operations: usize, bytes: usize) -> bool {
+        self.operations() + operations <= Self::OPERATIONS_MAX
+            && self.bytes() + bytes <= Self::BYTES_MAX
+    }
+
     /// Refuses a transaction that etcd could not run. Both stores call this, so that whatever works
     /// on the embedded store also works on etcd.
     pub(crate) fn validate(&self) -> Result<(), Error> {
-        let (operations, bytes) = (self.operations(), self.bytes());
-        if operations > Self::OPERATIONS_MAX || bytes > Self::BYTES_MAX {
+        if !self.has_room_for(0, 0) {
+            let (operations, bytes) = (self.operations(), self.bytes());
             return Err(Error::Refused(format!(
                 "a transaction of {operations} operations and {bytes} bytes is over the limit \
                  of {} operations and {} bytes, and must be split",

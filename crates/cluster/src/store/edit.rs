@@ -16,6 +16,7 @@ use super::entries::{
     Ending, Entry, Generation, HEAD, LostStandby, MoveEntry, NameEntry, Tombstone, Versioned,
 };
 use crate::clock;
+use crate::failure::{ApiError, ApiResult};
 
 /// A registry transaction under construction. Its writes take effect only if the entries that they
 /// were decided from are unchanged.
@@ -110,14 +111,26 @@ impl RegistryUpdate {
         self
     }
 
-    /// Joins this update with one that was decided in the same generation, about other entries.
-    pub fn and(mut self, other: Self) -> Self {
+    /// Joins this update with one that was decided in the same generation, about other entries. It fails if the two
+    /// do not fit into one transaction.
+    pub fn and(mut self, other: Self) -> ApiResult<Self> {
         self.transaction = self.transaction.and(other.transaction);
+        if !self.has_room_for(0, 0) {
+            return Err(ApiError::conflict(
+                "the change is too large for one transaction of the registry. Make it for fewer disks at a time, or \
+                 delete some of their snapshots",
+            ));
+        }
         self.notes.extend(other.notes);
         self.awaited = self.awaited.or(other.awaited);
         self.takes_room |= other.takes_room;
         self.addition = self.addition.or(other.addition);
-        self
+        Ok(self)
+    }
+
+    /// Whether the update would fit into a transaction if it had so many more `operations` and `bytes`.
+    pub fn has_room_for(&self, operations: usize, bytes: usize) -> bool {
+        self.transaction.has_room_for(operations, bytes)
     }
 
     /// Keeps the update from being committed, because a report has yet to arrive. It is dropped as if it had

@@ -160,8 +160,11 @@ async fn swap_each(
                 }
             }
         }
-        let revision = match updates.into_iter().reduce(RegistryUpdate::and) {
-            Some(update) => {
+        let mut updates = updates.into_iter();
+        let revision = match updates.next() {
+            Some(first) => {
+                // A host whose claims are refused together asks for each by itself.
+                let update = updates.try_fold(first, RegistryUpdate::and)?;
                 let mut update = update.expect(host, entry.as_ref());
                 let wins_epoch = (requests.iter().zip(&decisions)).any(|(request, decision)| {
                     request.change.target_epoch().is_some()

@@ -157,7 +157,7 @@ fn decide(cluster: &Cluster, batch: &[Request]) -> Option<RegistryUpdate> {
     let parts = batch.iter().map(|it| carry_out(cluster, &mut draft, it));
     let parts = parts.collect::<Option<Vec<_>>>()?;
     (parts.into_iter()).try_fold(update::of(cluster, draft), |all, part| {
-        all.can_join(&part).then(|| all.and(part))
+        all.can_join(&part).then(|| all.and(part).ok())?
     })
 }
 

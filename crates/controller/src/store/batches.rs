@@ -109,7 +109,7 @@ fn group(updates: Vec<RegistryUpdate>) -> Vec<Group> {
             }) => {
                 members.push(update.clone());
                 Group {
-                    joined: joined.and(update),
+                    joined: joined.and(update).expect("they can be joined"),
                     members,
                 }
             }

@@ -108,7 +108,7 @@ pub fn settle_disks(
                 let update = cluster.new_update();
                 let update = roll_call::store_settlement(cluster, update, record, next, call);
                 let update = match settled.pop_if(|last| last.can_join(&update)) {
-                    Some(last) => last.and(update),
+                    Some(last) => last.and(update).expect("they can be joined"),
                     None => update,
                 };
                 settled.push(update);

@@ -84,7 +84,7 @@ pub fn begin_adoption(
     let mut update = cluster.new_update();
     for (target, disk) in new {
         let (creation, id) = create(target, disk.size_bytes)?;
-        update = update.and(creation);
+        update = update.and(creation)?;
         disks.insert(target.clone(), id);
     }
     entry.is_running = true;
@@ -98,7 +98,7 @@ pub fn begin_adoption(
         is_cancelled: false,
         result: None,
     });
-    let update = update.and(store(cluster, vm, &entry));
+    let update = update.and(store(cluster, vm, &entry))?;
     Ok(update.note(format!("the adoption of {vm} on {host} begins")))
 }
 
@@ -268,7 +268,7 @@ fn create_anew(
     (entry.adoption.as_mut()?.disks).insert(target.to_owned(), new.id);
     let host = cluster.host_entry(&entry.host).ok()?;
     let update = cluster.new_update().expect(&entry.host, Some(host));
-    Some(update.supersede(old, &new).and(store(cluster, vm, &entry)))
+    (update.supersede(old, &new).and(store(cluster, vm, &entry))).ok()
 }
 
 fn end(

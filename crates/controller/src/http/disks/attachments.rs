@@ -83,7 +83,7 @@ async fn attach_disk(
         let made = made.expect("a host that is attached has an attachment");
         let edit = match &record.vm {
             Some(vm) if openstack::is_cinder(&caller) && made.is_holder() => {
-                edit.and(vms::note_attachment(cluster, vm, &host))
+                edit.and(vms::note_attachment(cluster, vm, &host))?
             }
             _ => edit,
         };

@@ -330,7 +330,7 @@ fn new_disks(
         )?;
         // Rewriting the old record makes a concurrent update that would discard the standby conflict.
         update = update
-            .and(insertion(cluster, &new)?)
+            .and(insertion(cluster, &new)?)?
             .replace(&old.id, Some(old), &old.value);
         disks.push((new.id, new.name));
     }
