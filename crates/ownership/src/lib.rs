@@ -86,7 +86,9 @@ pub use record::{
     Replica, ReplicaPurpose, ReplicaStage, Retired, Role, Standby, UnixSeconds,
 };
 pub use refusal::Refusal;
-pub use revert::{DoneRevert, REVERT_ROOM_BYTES, Revert, RevertChange, RevertStage};
+pub use revert::{
+    DoneRevert, REVERT_ROOM_BYTES, Revert, RevertChange, RevertStage, halted_revert_advice,
+};
 pub use roll_call::{
     Answer, Attendance, Obstacle, RecordMark, ReplicaNotes, RollCall, Settlement, Wait,
 };

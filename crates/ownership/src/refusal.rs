@@ -94,6 +94,11 @@ pub enum Refusal {
     /// The disk is being reverted.
     #[error("it is being reverted to a snapshot; try again once that has ended")]
     Reverting,
+    /// The disk may be half reverted, and waits for an operator.
+    #[error(
+        "it may be half reverted. Revert it again, or take it as it is with `tidewater snapshot revert --abandon`"
+    )]
+    RevertHalted,
     /// The change is about a revert that is over, or that another has replaced.
     #[error("its revert has ended or been replaced meanwhile")]
     NoRevert,

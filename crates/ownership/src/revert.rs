@@ -1,25 +1,29 @@
 //! The rules by which a disk goes back to one of its snapshots.
 //!
 //! ```text
-//! Order ──▶ ordered ──Begin──▶ begun ──End──▶ over ──a forced start from before the end──▶ begun
-//!              └──────────────────┴──CallOff──▶ over
+//! Order ──▶ ordered ──Begin──▶ begun ──End──▶ over ──a forced start from before the end──▶ halted
+//!              └──────────────────┴──CallOff──▶ over ◀──────────────CallOff──────────────────┘
 //! ```
 //!
 //! Invariant: no guest reads a copy that has some of a revert's writes and lacks others, unless an operator has called that off.
+//! And nothing is written back without an order that has yet to end.
 //!
 //! A disk's latest revert is a part of its [attachments](crate::Attachments). So each copy stores it, a restored registry learns it
 //! from them, and the gate holds every guest until it is over. Its writes take the ordinary way to the replicas, and each
 //! replica stores a stage before it is sent any write of that stage.
 //!
 //! Say that a standby is cut off halfway. The revert ends without it, and notes its last position. If the disk is ever started from
-//! that standby, its position is lower, so it does the revert again. It has kept the snapshot for that, and has no later write to lose.
+//! that standby, its position is lower. But a copy may understate its position, and so have days of later writes. So the disk is
+//! *torn*, and its revert *halted*: guests are kept out until an operator orders another revert, or takes the disk as it is.
+//!
+//! A disk is also torn if an order replaces a revert that has begun. That order waits for the VM's other disks like any other.
 
 use serde::{Deserialize, Serialize};
 
 use crate::attachments::Attachments;
 use crate::backups::{BackupChange, BackupState};
 use crate::change::Change;
-use crate::ids::{CopyId, Epoch, Position, RevertId, SnapshotId};
+use crate::ids::{CopyId, DiskName, Epoch, Position, RevertId, Sequence, SnapshotId};
 use crate::record::DiskRecord;
 use crate::refusal::{Refusal, require};
 use crate::roll_call::Answer;
@@ -29,19 +33,25 @@ use crate::snapshots::SnapshotChange;
 /// which allows for the writes that are staged, their log, and the blocks that they displace.
 pub const REVERT_ROOM_BYTES: u64 = 64 << 20;
 
+/// The [`DoneRevert::position`] of a torn disk, which no copy reaches.
+const UNREACHED: Position = Position {
+    epoch: Epoch(u64::MAX),
+    sequence: Sequence(u64::MAX),
+};
+
 /// A disk's latest revert. Of two versions, the later compares as greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Revert {
     /// The registry's generation in which this version was made. Each roll call renews it, because a replica may have stored
     /// a step that the owner never heard of, and that a restore has undone.
     pub(crate) decided_in: u64,
-    /// Rises with each order, and whenever a revert must be done again.
+    /// Rises with each order, and whenever a disk is found torn or its revert is halted.
     pub count: u32,
     /// The order, which the disks of a VM share.
     pub id: RevertId,
     /// How far it has got.
     pub stage: RevertStage,
-    /// The last revert that was carried out, which may be an earlier one.
+    /// The last revert that was carried out or has left the disk torn, which may be an earlier one.
     pub done: Option<DoneRevert>,
     /// The snapshot to which the disk goes back.
     pub to: SnapshotId,
@@ -53,7 +63,7 @@ pub struct Revert {
 /// How far a revert has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RevertStage {
-    /// Guests are kept out, and the disk is unchanged.
+    /// Guests are kept out, and nothing is written.
     Ordered,
     /// The owner may write the snapshot's blocks back.
     Begun,
@@ -64,7 +74,7 @@ pub enum RevertStage {
 /// A revert that an owner has carried out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DoneRevert {
-    /// A copy at this position has all of its writes. One below it has no guest's write that came after them.
+    /// A copy at this position has all of its writes. One that reports less may lack some.
     pub position: Position,
     /// See [`Revert::id`].
     pub id: RevertId,
@@ -95,9 +105,38 @@ pub enum RevertChange {
         /// See [`DoneRevert::position`]. The owner has done all the work in its epoch, and any other may have lost some.
         position: Position,
     },
+    /// Ends an order that has not begun. The revert of a torn disk is halted, and any other is over.
+    Withdraw(RevertId),
 }
 
 impl Revert {
+    /// Whether the disk may have been left with a part of an earlier revert's writes.
+    fn is_torn(&self) -> bool {
+        self.done.is_some_and(|it| it.position == UNREACHED)
+    }
+
+    /// Whether the disk is torn and has no order, so that only an operator can let guests in.
+    pub fn is_halted(&self) -> bool {
+        self.stage == RevertStage::Ordered && self.is_torn() && self.has_acted_on(self.id)
+    }
+
+    /// Whether the order `id` has been carried out, and nothing has torn the disk since.
+    pub fn has_done(&self, id: RevertId) -> bool {
+        !self.is_torn() && self.done.is_some_and(|it| it.id == id)
+    }
+
+    /// The next version, which has no order but the one that has torn the disk.
+    fn halted(self, torn: DoneRevert) -> Self {
+        Self {
+            count: self.count.saturating_add(1),
+            id: torn.id,
+            stage: RevertStage::Ordered,
+            done: Some(torn),
+            to: torn.to,
+            ..self
+        }
+    }
+
     /// Whether the disk may have been changed for the order `id`.
     pub fn has_acted_on(&self, id: RevertId) -> bool {
         (self.id, self.stage) == (id, RevertStage::Begun) || self.done.is_some_and(|it| it.id == id)
@@ -108,10 +147,18 @@ impl Revert {
         self.stage == RevertStage::Begun || self.done_after(position).is_some()
     }
 
-    /// The revert that a copy at `position` would have to do again, if the disk were started from it.
+    /// The revert whose end a copy at `position` may lack.
     pub fn done_after(&self, position: Position) -> Option<DoneRevert> {
         self.done.filter(|it| position < it.position)
     }
+}
+
+/// Says why guests are kept out of `disk`, whose revert is halted, and what an operator can do.
+pub fn halted_revert_advice(disk: &DiskName) -> String {
+    format!(
+        "it may have only a part of a revert, so guests are kept out. To take it as it is, with any later writes, run \
+         `tidewater snapshot revert {disk} --abandon`. To give those up, revert it or its VM again"
+    )
 }
 
 impl Attachments {
@@ -133,10 +180,11 @@ impl DiskRecord {
             Change::Snapshot(SnapshotChange::Delete(id)) => *id == revert.to,
             _ => false,
         };
-        require(
-            !self.attachments.reverting().is_some_and(is_in_the_way),
-            Refusal::Reverting,
-        )
+        match self.attachments.reverting().filter(|it| is_in_the_way(it)) {
+            Some(revert) if revert.is_halted() => Err(Refusal::RevertHalted),
+            Some(_) => Err(Refusal::Reverting),
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn change_revert(&mut self, change: &RevertChange) -> Result<(), Refusal> {
@@ -144,13 +192,21 @@ impl DiskRecord {
         let open = (self.attachments.reverting().copied()).ok_or(Refusal::NoRevert);
         let (revert, stage) = match *change {
             RevertChange::Order { id, to } => return self.order_revert(id, to),
-            RevertChange::Begin(id) | RevertChange::CallOff(id) => {
+            RevertChange::Begin(id) | RevertChange::Withdraw(id) => {
+                let revert = open?;
+                require(revert.id == id && !revert.is_halted(), Refusal::NoRevert)?;
+                match (change, revert.done.filter(|_| revert.is_torn())) {
+                    (RevertChange::Begin(_), _) => (revert, RevertStage::Begun),
+                    _ if revert.stage != RevertStage::Ordered => return Err(Refusal::NoRevert),
+                    (_, Some(torn)) => (revert.halted(torn), RevertStage::Ordered),
+                    (_, None) => (revert, RevertStage::Over),
+                }
+            }
+            RevertChange::CallOff(id) => {
                 let revert = open?;
                 require(revert.id == id, Refusal::NoRevert)?;
-                match change {
-                    RevertChange::Begin(_) => (revert, RevertStage::Begun),
-                    _ => (revert, RevertStage::Over),
-                }
+                let done = revert.done.filter(|_| !revert.is_torn());
+                (Revert { done, ..revert }, RevertStage::Over)
             }
             RevertChange::End {
                 copy,
@@ -183,24 +239,26 @@ impl DiskRecord {
         self.attachments.expect_idle()?;
         self.attachments.renumber();
         let last = self.attachments.revert();
-        let has_begun = last.is_some_and(|it| it.stage == RevertStage::Begun);
+        let begun = last.filter(|it| it.stage == RevertStage::Begun);
+        let torn = begun.map(|&Revert { id, to, .. }| DoneRevert {
+            position: UNREACHED,
+            id,
+            to,
+        });
         self.attachments.set_revert(Revert {
             decided_in: self.generation,
             ordered_in: self.generation,
             count: last.map_or(0, |it| it.count).saturating_add(1),
             id,
-            stage: match has_begun {
-                true => RevertStage::Begun,
-                false => RevertStage::Ordered,
-            },
-            done: last.and_then(|it| it.done),
+            stage: RevertStage::Ordered,
+            done: torn.or(last.and_then(|it| it.done)),
             to,
         });
         Ok(())
     }
 
     /// Carries the revert into `generation`, whose roll call has chosen `owner`. One of which that has never heard is called
-    /// off, because a restore may have brought it back.
+    /// off, because a restore may have brought it back. A torn disk stays so, but its order does not begin by itself.
     pub(crate) fn settle_revert(&mut self, owner: &Answer, generation: u64) {
         let Some(&revert) = self.attachments.revert() else {
             return;
@@ -209,7 +267,7 @@ impl DiskRecord {
             .is_none_or(|it| it.id != revert.id && !it.may_be_half_done_at(owner.position));
         self.attachments.set_revert(Revert {
             decided_in: generation,
-            stage: match is_unheard {
+            stage: match is_unheard && !revert.is_torn() {
                 true => RevertStage::Over,
                 false => revert.stage,
             },
@@ -217,8 +275,8 @@ impl DiskRecord {
         });
     }
 
-    /// Has `owner`, from which an operator has started the disk, do the last revert again if it lacks any of that.
-    pub(crate) fn repeat_missed_revert(&mut self, owner: &Answer) {
+    /// Takes the disk for torn if `owner`, from which an operator has started it, may lack a part of its last revert.
+    pub(crate) fn note_missed_revert(&mut self, owner: &Answer) {
         // A former owner that distrusts its image claims less than that may hold.
         let position = match owner.epochs.won == Epoch::UNINITIALIZED {
             true => owner.position,
@@ -227,19 +285,24 @@ impl DiskRecord {
         let Some(&last) = self.attachments.revert() else {
             return;
         };
-        if let Some(DoneRevert { id, to, .. }) = last.done_after(position) {
-            let (id, to) = match last.stage {
-                RevertStage::Over => (id, to),
-                RevertStage::Ordered | RevertStage::Begun => (last.id, last.to),
-            };
-            self.attachments.set_revert(Revert {
-                decided_in: self.generation,
+        let Some(missed) = last.done_after(position).filter(|_| !last.is_torn()) else {
+            return;
+        };
+        let torn = DoneRevert {
+            position: UNREACHED,
+            ..missed
+        };
+        let next = match last.stage {
+            RevertStage::Over => last.halted(torn),
+            RevertStage::Ordered | RevertStage::Begun => Revert {
                 count: last.count.saturating_add(1),
-                id,
-                stage: RevertStage::Begun,
-                to,
+                done: Some(torn),
                 ..last
-            });
-        }
+            },
+        };
+        self.attachments.set_revert(Revert {
+            decided_in: self.generation,
+            ..next
+        });
     }
 }

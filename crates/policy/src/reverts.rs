@@ -10,7 +10,7 @@ use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{
     Change, CopyLocation, DiskId, DiskRecord, PlainClient, REVERT_ROOM_BYTES, Revert, RevertChange,
-    RevertId, RevertStage, Snapshot,
+    RevertId, RevertStage, Snapshot, halted_revert_advice,
 };
 
 use crate::changes::random_id;
@@ -104,7 +104,7 @@ fn is_following(cluster: &Cluster, at: &CopyLocation) -> bool {
 
 /// The record's revert, if that has been ordered and has yet to begin.
 pub(crate) fn waiting(record: &DiskRecord) -> Option<&Revert> {
-    (record.attachments.revert()).filter(|it| it.stage == RevertStage::Ordered)
+    (record.attachments.revert()).filter(|it| it.stage == RevertStage::Ordered && !it.is_halted())
 }
 
 /// The update that begins the record's revert with those of its VM's other disks, or that calls them all off.
@@ -140,7 +140,7 @@ pub(crate) fn decide(cluster: &Cluster, record: &Versioned<DiskRecord>) -> Optio
     let change = match may_begin {
         _ if members.first()?.id != record.id => return None,
         true => (members.iter().all(|it| is_stored(it))).then_some(RevertChange::Begin(id))?,
-        false => RevertChange::CallOff(id),
+        false => RevertChange::Withdraw(id),
     };
     members
         .into_iter()
@@ -187,13 +187,14 @@ pub fn outcome(cluster: &Cluster, (id, disks): &Ordered) -> Option<ApiResult<()>
             return Some(Err(ApiError::conflict("the disk has been deleted")));
         };
         let list = &record.attachments;
-        if list.reverting().is_some_and(|it| it.id == *id) || !cluster.catalog.is_settled(record) {
+        let is_ordered = (list.reverting()).is_some_and(|it| it.id == *id && !it.is_halted());
+        if is_ordered || !cluster.catalog.is_settled(record) {
             if let Err(error) = checks::expect_no_operator_needed(cluster, record) {
                 return Some(Err(error));
             }
             is_open = true;
         }
-        let is_done = list.revert().is_some_and(|it| it.has_acted_on(*id));
+        let is_done = list.revert().is_some_and(|it| it.has_done(*id));
         failed.extend((!is_done).then_some(record.name.as_str()));
     }
     (!is_open).then(|| match failed.is_empty() {
@@ -210,6 +211,16 @@ pub fn has_reached_standbys(cluster: &Cluster, (_, disks): &Ordered) -> bool {
     let standbys =
         (cluster.catalog.records(disks)).filter_map(|it| Some(&it.standby.as_ref()?.location));
     (standbys.filter(|at| is_following(cluster, at))).all(|at| !may_be_half_reverted(cluster, at))
+}
+
+/// Why guests are kept out of the disk, if its revert does not end by itself.
+pub fn why_stuck(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
+    let revert = record.attachments.reverting().filter(|_| !record.deleted)?;
+    if revert.is_halted() {
+        return Some(halted_revert_advice(&record.name));
+    }
+    let (kind, error) = cluster.copy_report(&record.owner)?.fault()?;
+    (!kind.is_damage()).then(|| format!("its revert has not ended, and its owner {error}"))
 }
 
 /// Whether the copy `at` may have some of a revert's writes, and lack others.

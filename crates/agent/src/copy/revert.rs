@@ -14,7 +14,7 @@ use futures_util::future::try_join_all;
 use tidewater_device::Request;
 use tidewater_ownership::{
     Change, CopyId, CopyLocation, DiskRecord, Requester, Revert, RevertChange, RevertStage, Role,
-    SnapshotId,
+    SnapshotId, halted_revert_advice,
 };
 use tidewater_volume::unblock;
 use tokio::time::sleep;
@@ -42,8 +42,8 @@ pub(super) async fn revert_when_ordered(copy: &LocalCopy) {
     let order = || {
         let record = copy.record_cache.record()?;
         let revert = *record.attachments.revert()?;
-        (revert.stage == RevertStage::Begun && record.owner.copy == copy.id())
-            .then_some((revert, record.epoch))
+        let is_open = revert.stage == RevertStage::Begun || revert.is_halted();
+        (is_open && record.owner.copy == copy.id()).then_some((revert, record.epoch))
     };
     loop {
         records.mark_unchanged();
@@ -52,6 +52,10 @@ pub(super) async fn revert_when_ordered(copy: &LocalCopy) {
             let Some((revert, _)) = given else {
                 return pending().await;
             };
+            if revert.is_halted() {
+                copy.set_error(WORK, halted_revert_advice(&copy.disk_name()));
+                return pending().await;
+            }
             // Reverts are rare, so their future is kept out of that of every copy.
             if let Err(error) = Box::pin(copy.carry_out(revert)).await {
                 let disk = copy.disk_name();
@@ -140,7 +144,7 @@ impl LocalCopy {
         (gate.await_enforced(|it| it.revert() != told.as_ref() && !is_shared(it.revert()))).await;
     }
 
-    /// Whether this copy is a standby that needs the snapshot `id` to finish a revert, if the disk is started from it.
+    /// Whether this copy is a standby that may have to be reverted to the snapshot `id` again, if the disk is started from it.
     pub(super) fn may_revert_to(&self, record: &DiskRecord, id: SnapshotId) -> bool {
         let missed = (record.attachments.revert())
             .and_then(|it| it.done_after(self.volume.durable_position()));

@@ -70,7 +70,7 @@ impl DiskRecord {
             && !self.may_have_successor(chosen, call);
         if !has_every_write {
             next.outdate_guests();
-            next.repeat_missed_revert(chosen);
+            next.note_missed_revert(chosen);
         }
         self.succeeded_by(next, call)
     }
