@@ -626,6 +626,9 @@ pub struct CopyReport {
     /// For a standby: whether its owner has sent it nothing for two seconds. An agent of version 11 does not say.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_owner_silent: bool,
+    /// For a standby whose owner was silent at its latest examination: why it could not apply its log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub apply_error: Option<String>,
     /// Whether the copy is a former owner whose files are from after its retirement, at which it was in no doubt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_retired_whole: bool,

@@ -500,6 +500,32 @@ impl Client {
         .await
     }
 
+    /// Orders the failover of all the hosts of a rack, with the loss that is accepted if any is.
+    pub async fn start_rack_failover(
+        &self,
+        rack: &str,
+        loss: Option<AcceptLoss>,
+    ) -> ClientResult<Vec<Failover>> {
+        let path = format!("/v1/racks/{}/failover", segment(rack)?);
+        match loss {
+            Some(loss) => (self.send(Method::POST, &format!("{path}/accept-loss"), &loss)).await,
+            None => self.send_without_body(Method::POST, &path).await,
+        }
+    }
+
+    /// What the failover of a rack would do now.
+    pub async fn plan_rack_failover(
+        &self,
+        rack: &str,
+        query: &FailoverQuery,
+    ) -> ClientResult<Vec<Failover>> {
+        let path = format!("/v1/racks/{}/failover/plan", segment(rack)?);
+        (self.call(RetryPolicy::WaitForLeader, Method::GET, &path, |it| {
+            it.query(query)
+        }))
+        .await
+    }
+
     /// The latest failover of a host.
     pub async fn failover(&self, host: &HostName) -> ClientResult<Failover> {
         self.send_without_body(Method::GET, &format!("/v1/failovers/{host}"))

@@ -30,8 +30,9 @@ pub use failure::{ApiError, ApiResult};
 pub use shared::{Shared, SortedTable, Table};
 pub use view::{
     ANSWER_SECONDS, Cluster, FORGOTTEN_SECONDS, Flaw, Overcommit, Policy, Soundness, State,
-    disputes, drive_problem, find_drive, flaws, has_drives, has_found_no_copy, hung_drive,
-    hung_drive_of_fill, hung_drive_of_unmade, is_disputed, is_drive_cordoned, lacks_index,
-    may_be_on_missing_drive, may_hold_data, missing_drives, namesake_problem, own_name, owner_flaw,
-    owner_flaw_beside, reported_copies, reported_drives, soundness, spare_name,
+    disputes, drive_problem, examination, find_drive, flaws, has_drives, has_found_no_copy,
+    hung_drive, hung_drive_of_fill, hung_drive_of_unmade, is_disputed, is_drive_cordoned,
+    lacks_index, may_be_on_missing_drive, may_hold_data, missing_drives, namesake_problem,
+    own_name, owner_flaw, owner_flaw_beside, reported_copies, reported_drives, soundness,
+    spare_name,
 };

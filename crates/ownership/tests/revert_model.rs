@@ -1,7 +1,8 @@
 //! Model-checks a revert, with the record's rules, the roll call and the guests' fence that ship.
 //!
 //! The disk has two blocks and an async standby, which may be cut off for any time. Its owner may lose unflushed writes, hand the
-//! disk over or die at any step, and the registry may be restored twice, to either of two backups. A search has at most
+//! disk over or die at any step, and the registry may be restored twice, to either of two backups. The standby may understate its position.
+//! An operator may replace the order once, and abandons a revert that is halted. A search has at most
 //! two of these faults, or three if it has a planted flaw. `TIDEWATER_MODEL_DEPTH` lifts that limit.
 
 use stateright::{Checker, Model, Property};
@@ -17,10 +18,10 @@ const FENCED: &str = "no guest from before a revert uses the disk after it";
 const TIMELY: &str = "no revert undoes what a guest wrote after it had ended, or had been lost";
 const LASTING: &str =
     "no guest reads the old disk after a revert has ended, unless the registry is restored";
-const LIVE: &str = "the owner and a controller can always let a guest in again, with no standby";
-const REPEATED: &str = "a standby that takes over does the revert again";
+const LIVE: &str =
+    "the owner, a controller and an operator can always let a guest in again, with no standby";
+const HALTED: &str = "a standby that takes over has its revert halted";
 const SNAPSHOT: SnapshotId = SnapshotId(1);
-const ORDER: RevertId = RevertId(1);
 const FIRST_GUEST: AttachmentNumber = AttachmentNumber(1);
 
 /// A rule of the real system that a search leaves out, to show that it is needed.
@@ -33,6 +34,8 @@ enum Flaw {
     BeginsAtOnce,
     /// A stream goes on when the revert's stage changes.
     StreamsUntold,
+    /// A halted revert is ordered again, although nobody has asked for that.
+    RepeatsUnasked,
 }
 
 struct Disk {
@@ -67,7 +70,9 @@ struct State {
     standby: Option<Standby>,
     /// The end that the owner is about to ask for.
     end: Option<RevertChange>,
-    is_ordered: bool,
+    orders: u64,
+    /// Whether an operator has taken the disk as it is.
+    is_abandoned: bool,
     has_ended: bool,
     /// Whether the owner has crashed or handed the disk over. A search has one of these.
     was_interrupted: bool,
@@ -80,6 +85,7 @@ enum Step {
     Learn,
     Enforce,
     Decide,
+    Abandon,
     WriteBack,
     Finish,
     End,
@@ -90,6 +96,8 @@ enum Step {
     Move,
     /// The owner dies, and an operator starts the standby, perhaps after a restore to this backup.
     FailOver(Option<usize>),
+    /// Like that, but the standby claims no more than the start of its epoch.
+    FailOverModestly,
     Attach,
     Use(Requester),
     Backup,
@@ -184,16 +192,16 @@ impl State {
 
     fn use_disk(&mut self, guest: Requester) {
         let reverted = self.image.reverted;
-        self.note(reverted == 1, WHOLE);
+        self.note(reverted == 1 && !self.is_abandoned, WHOLE);
         self.note(
             reverted > 0 && guest == Requester::Attached(FIRST_GUEST),
             FENCED,
         );
         self.note(
-            reverted == 0 && self.has_ended && self.record.generation == 0,
+            reverted == 0 && self.has_ended && self.record.generation == 0 && !self.is_abandoned,
             LASTING,
         );
-        let is_later = self.is_ordered && self.record.attachments.reverting().is_none();
+        let is_later = self.orders > 0 && self.record.attachments.reverting().is_none();
         if is_later && self.admits(guest, Access::Write) {
             self.image.has_later_writes = true;
             self.flushed = self.image;
@@ -206,8 +214,8 @@ impl Disk {
         use Step::*;
         let mut state = state.clone();
         for step in [
-            Learn, Enforce, Decide, Learn, Enforce, WriteBack, WriteBack, Finish, End, Learn,
-            Enforce,
+            Learn, Enforce, Decide, Abandon, Learn, Enforce, WriteBack, WriteBack, Finish, End,
+            Learn, Enforce,
         ] {
             state = self.next_state(&state, step).unwrap_or(state);
         }
@@ -258,7 +266,8 @@ impl Model for Disk {
                 told: None,
             }),
             end: None,
-            is_ordered: false,
+            orders: 0,
+            is_abandoned: false,
             has_ended: false,
             was_interrupted: false,
             broken: None,
@@ -279,7 +288,7 @@ impl Model for Disk {
             Connect,
             Replicate,
         ]);
-        steps.extend([Attach, Backup]);
+        steps.extend([Attach, Backup, Abandon]);
         let issued = 1..=state.record.attachments.issued().0 + 1;
         let attached = issued.map(|it| Requester::Attached(AttachmentNumber(it)));
         steps.extend(attached.chain([Requester::Plain]).map(Use));
@@ -287,7 +296,7 @@ impl Model for Disk {
         let faults =
             restores + u64::from(state.was_interrupted) + u64::from(state.standby.is_none());
         if faults < self.faults_max {
-            steps.extend([Crash, Move, FailOver(None)]);
+            steps.extend([Crash, Move, FailOver(None), FailOverModestly]);
             for backup in (0..state.backups.len()).filter(|_| restores < 2) {
                 steps.extend([Restore(backup), FailOver(Some(backup))]);
             }
@@ -312,21 +321,33 @@ impl Model for Disk {
             })
         };
         match step {
-            Step::Order if !state.is_ordered => {
+            Step::Order
+                if state.orders == 0
+                    || (state.orders == 1 && open?.stage == RevertStage::Begun) =>
+            {
+                state.orders += 1;
                 state.change(Change::Revert(RevertChange::Order {
-                    id: ORDER,
+                    id: RevertId(state.orders),
                     to: SNAPSHOT,
                 }))?;
-                state.is_ordered = true;
+            }
+            Step::Abandon if open?.is_halted() && self.flaw == Some(Flaw::RepeatsUnasked) => {
+                let (id, to) = (RevertId(9), SNAPSHOT);
+                state.change(Change::Revert(RevertChange::Order { id, to }))?;
+            }
+            Step::Abandon if open?.is_halted() => {
+                state.change(Change::Revert(RevertChange::CallOff(open?.id)))?;
+                state.is_abandoned = true;
             }
             Step::Learn => drop(state.fence.learn(attachments)),
             Step::Enforce => assert!(state.fence.enforce(before.fence.unenforced()?)),
             Step::Decide if open?.stage == RevertStage::Ordered => {
-                let is_stored =
-                    enforced.revert().is_some() || self.flaw == Some(Flaw::BeginsAtOnce);
+                let id = open?.id;
+                let is_stored = enforced.revert().is_some_and(|it| it.id == id)
+                    || self.flaw == Some(Flaw::BeginsAtOnce);
                 state.change(Change::Revert(match open?.ordered_in == *generation {
-                    true => is_stored.then_some(RevertChange::Begin(ORDER))?,
-                    false => RevertChange::CallOff(ORDER),
+                    true => is_stored.then_some(RevertChange::Begin(id))?,
+                    false => RevertChange::Withdraw(id),
                 }))?;
             }
             Step::WriteBack if state.admits(Requester::Revert(open?.count), Access::Write) => {
@@ -373,9 +394,13 @@ impl Model for Disk {
                 (state.record.owner, state.was_interrupted) = (at("cedar", 2), true);
                 state.begin_epoch(enforced.clone());
             }
-            Step::FailOver(backup) => {
+            Step::FailOver(_) | Step::FailOverModestly => {
                 let standby = state.standby.take()?;
-                let position = standby.image.position(standby.epoch);
+                let (backup, image) = match step {
+                    Step::FailOver(backup) => (backup, standby.image),
+                    _ => (None, Image::default()),
+                };
+                let position = image.position(standby.epoch);
                 let chosen = answer(at("birch", 1), None, position, &standby.stored);
                 let record = backup.map_or(&before.record, |it| &before.backups[it]);
                 let generation = generation + u64::from(backup.is_some());
@@ -423,9 +448,9 @@ impl Model for Disk {
             Property::always(TIMELY, |_, state: &State| state.broken != Some(TIMELY)),
             Property::always(LASTING, |_, state: &State| state.broken != Some(LASTING)),
             Property::always(LIVE, Self::lets_a_guest_in),
-            Property::sometimes(REPEATED, |_, state: &State| {
-                let revert = state.record.attachments.revert();
-                revert.is_some_and(|it| (it.count, it.stage) == (2, RevertStage::Over))
+            Property::sometimes(HALTED, |_, state: &State| {
+                (state.record.attachments.revert())
+                    .is_some_and(|it| it.is_halted() && state.orders == 1)
             }),
         ]
     }
@@ -477,4 +502,9 @@ fn a_revert_that_begins_before_it_is_stored_is_caught() {
 #[test]
 fn a_standby_that_is_not_told_of_the_revert_is_caught() {
     ensure_caught(Flaw::StreamsUntold, WHOLE);
+}
+
+#[test]
+fn a_revert_that_is_repeated_unasked_is_caught() {
+    ensure_caught(Flaw::RepeatsUnasked, TIMELY);
 }

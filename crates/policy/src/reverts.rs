@@ -223,6 +223,26 @@ pub fn why_stuck(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
     (!kind.is_damage()).then(|| format!("its revert has not ended, and its owner {error}"))
 }
 
+/// Says why the disk's revert would not end by itself, if the copy `at` were its owner.
+pub(crate) fn why_stuck_on(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    at: &CopyLocation,
+) -> Option<String> {
+    let (revert, disk) = (record.attachments.reverting()?, &record.name);
+    if revert.is_halted() {
+        return Some(format!("{disk}: {}", halted_revert_advice(disk)));
+    }
+    let lacks_snapshot = !holders(cluster, record, revert.to).any(|it| it == at);
+    (lacks_snapshot && cluster.is_up(&at.host)).then(|| {
+        format!(
+            "{disk} is being reverted to a snapshot that {} lacks. To take it as it is, run `tidewater snapshot revert \
+             {disk} --abandon`",
+            at.host
+        )
+    })
+}
+
 /// Whether the copy `at` may have some of a revert's writes, and lack others.
 pub fn may_be_half_reverted(cluster: &Cluster, at: &CopyLocation) -> bool {
     cluster.copy_report(at).is_some_and(|copy| {

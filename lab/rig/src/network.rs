@@ -159,7 +159,8 @@ impl Network {
     pub fn block_after(&self, sender: &Place, receiver: &Place, bytes: u64) -> Result<()> {
         self.wiring.lock().filter(receiver)?;
         let from = sender.address();
-        let rule = format!("add rule ip faults input ip saddr {from} quota over {bytes} bytes drop");
+        let rule =
+            format!("add rule ip faults input ip saddr {from} quota over {bytes} bytes drop");
         receiver.command("nft").arg(rule).run().map(drop)
     }
 

@@ -427,6 +427,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             is_retiring: false,
             is_on_probation: false,
             is_owner_silent: false,
+            apply_error: None,
             fault_kind: None,
             unreadable_blocks: Vec::new(),
             uncompared: Vec::new(),

@@ -25,6 +25,8 @@ pub(super) struct Findings {
     is_deleted: AtomicBool,
     /// Why the drive has failed its last probe, if it has.
     drive_error: Mutex<Option<String>>,
+    /// Why a standby has failed to apply its log, if it has.
+    apply_error: Mutex<Option<String>>,
     next_look: Mutex<Option<Instant>>,
     is_looking: AtomicBool,
     /// The time of the leader's latest question, and of the latest one that an examination has answered.
@@ -50,6 +52,7 @@ impl LocalCopy {
             let examined = Arc::clone(&copy);
             let examination = unblock(move || {
                 examined.probe_drive();
+                examined.apply_log();
                 examined.look_for_damage();
             });
             examination.await;
@@ -61,6 +64,11 @@ impl LocalCopy {
     /// The latest question that an examination has answered. A later call of [`LocalCopy::fault`] has its findings.
     pub(super) fn examined_for(&self) -> MonotonicTimestamp {
         *self.findings.answered.lock()
+    }
+
+    /// Why this standby, whose owner is silent, could not apply its log.
+    pub(super) fn apply_error(&self) -> Option<String> {
+        self.findings.apply_error.lock().clone()
     }
 
     /// Fails if the image is damaged, so that an owner must not hand the disk to this copy.
@@ -140,7 +148,7 @@ impl LocalCopy {
             .or_else(|| self.stale_role_error(state).map(of(FaultKind::Stale)))
     }
 
-    /// This blocks, as do the next three.
+    /// This blocks, as do the next four.
     fn look_again(&self) {
         let findings = &self.findings;
         self.look_at_image();
@@ -153,7 +161,16 @@ impl LocalCopy {
         if findings.drive_error.lock().is_some() {
             self.probe_drive();
         }
+        if self.apply_error().is_some() {
+            self.apply_log();
+        }
         findings.is_looking.store(false, SeqCst);
+    }
+
+    /// A standby whose owner is silent may be given the disk, and has its recovery point only if its log can be applied.
+    fn apply_log(&self) {
+        let applied = (self.is_owner_silent()).then(|| self.volume.replica().apply_log());
+        *self.findings.apply_error.lock() = applied.and_then(Result::err).map(|it| it.to_string());
     }
 
     fn look_for_damage(&self) {

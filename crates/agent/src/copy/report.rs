@@ -72,7 +72,6 @@ impl LocalCopy {
             .point()
             .filter(|_| epochs.won == Epoch::UNINITIALIZED);
         let attachments = volume.gate().enforced_attachments();
-        let last_frame_at = self.received.borrow().last_frame_at;
         report.copies.push(CopyReport {
             disk: identity.disk,
             name: identity.name.clone(),
@@ -111,8 +110,8 @@ impl LocalCopy {
                 && volume.replica().may_be_incomplete(),
             is_retiring: status.is_retiring,
             is_on_probation: self.probation.get().is_some(),
-            is_owner_silent: point.is_some()
-                && last_frame_at.is_none_or(|at| at.elapsed() >= OWNER_SILENT_AFTER),
+            is_owner_silent: self.is_owner_silent(),
+            apply_error: self.apply_error(),
             was_retired_whole: volume.was_retired_whole(),
             forgoes_blocks: volume.image().forgoes_blocks(),
             snapshots: self.snapshot_report(),
@@ -180,6 +179,14 @@ impl LocalCopy {
             .standbys
             .extend(standbys.filter_map(|standby| self.report_standby(standby.copy, meters, now)));
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
+    }
+
+    /// Whether this is a standby with a recovery point, to which its owner sends nothing.
+    pub(super) fn is_owner_silent(&self) -> bool {
+        let last_frame_at = self.received.borrow().last_frame_at;
+        self.volume.epochs().won == Epoch::UNINITIALIZED
+            && self.volume.replica().point().is_some()
+            && last_frame_at.is_none_or(|at| at.elapsed() >= OWNER_SILENT_AFTER)
     }
 
     fn report_move(

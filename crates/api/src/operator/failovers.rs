@@ -27,14 +27,15 @@ pub struct Failover {
     /// What those disks may have lost. A dry run also lists the disks that only an accepted loss would bring back.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub losses: Vec<Loss>,
-    /// The disks that stay on the host. The list is empty while the state is `promoting`.
+    /// The disks that stay on the host. The list is empty while the state is `promoting`, unless the failover is blocked.
     pub refused: Vec<RefusedDisk>,
     /// The disks whose guests on the host have been fenced, whichever host owns them.
     #[schema(value_type = Vec<String>)]
     pub fenced: Vec<DiskName>,
     /// The VMs whose machines libvirt had on the host, and whose disks have been failed over.
     pub vms: Vec<RestartedVm>,
-    /// Set if the failover cannot end until a host returns or an operator acts, and says why.
+    /// Set if the failover cannot end until a host returns or an operator acts, or has lasted a minute, and says why. A dry run sets
+    /// it if a revert would keep guests out of a disk.
     pub blocked: Option<String>,
 }
 
@@ -49,9 +50,6 @@ pub struct Loss {
     /// It loses the writes after this moment on its old owner's clock. That is the standby's recovery point, and does not change.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub point_taken_at: Option<Timestamp>,
-    /// Whether the standby lacks the end of a revert, which it will finish before a guest can start. It is false once that has ended.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub repeats_revert: bool,
 }
 
 /// Lets standbys that may lack flushed writes take over from a host that is down.

@@ -110,6 +110,8 @@ pub struct Index {
     /// Disks whose records are provisional, or whose owners have been written off. A deleted record that is
     /// provisional is among them, because its owner's copy is not released until a roll call has confirmed it.
     pub ownerless: OrdSet<DiskId>,
+    /// Disks whose reverts keep guests out.
+    pub reverting: OrdSet<DiskId>,
     /// Each host's last arrival, the oldest first.
     pub arrivals: OrdSet<(u64, HostName)>,
     /// The hosts that have arrived, and are not registered.
@@ -632,6 +634,10 @@ impl Index {
             (
                 &mut self.ownerless,
                 record.provisional.is_some() || (!record.deleted && record.is_written_off()),
+            ),
+            (
+                &mut self.reverting,
+                record.attachments.reverting().is_some(),
             ),
             (&mut self.keeping, record.kept_copies().next().is_some()),
         ];

@@ -31,7 +31,8 @@ pub use self::names::{disputes, is_disputed, own_name, spare_name};
 pub use self::questions::FORGOTTEN_SECONDS;
 use self::questions::SoundnessQuestions;
 pub use self::soundness::{
-    ANSWER_SECONDS, Flaw, Soundness, flaws, may_hold_data, owner_flaw, owner_flaw_beside, soundness,
+    ANSWER_SECONDS, Flaw, Soundness, examination, flaws, may_hold_data, owner_flaw,
+    owner_flaw_beside, soundness,
 };
 pub use self::space_policy::{Overcommit, Policy};
 use crate::failure::{ApiError, ApiResult};

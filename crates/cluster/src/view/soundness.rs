@@ -99,6 +99,14 @@ pub fn soundness<'a>(
     }
 }
 
+/// Whether the latest report of the copy `at` has the findings of an examination, or else how long that has been awaited.
+///
+/// The first call puts the question to its host. Unlike [`soundness`], this leaves the judgement to the caller.
+pub fn examination(cluster: &Cluster, at: &CopyLocation) -> Result<(), Seconds> {
+    let question = cluster.questions.ask(cluster, at, at.copy);
+    (question.is_examined(cluster, at).then_some(())).ok_or(cluster.now - question.asked_at)
+}
+
 /// The worst that is known against the disk's owner. While there is anything, any other copy may be the best that is left.
 pub fn owner_flaw<'a>(cluster: &'a Cluster, record: &DiskRecord) -> Option<Flaw<'a>> {
     flaws(cluster, record, &record.owner).next()

@@ -145,7 +145,10 @@ fn is_maintenance(method: &Method, path: &[&str]) -> bool {
             )
             | ("POST", ["v1", "vms", _, "move"])
             | ("POST", ["v1", "disks", _, "standby", "promote"])
-            | ("POST", ["v1", "failovers", _])
+            | (
+                "POST",
+                ["v1", "failovers", _] | ["v1", "racks", _, "failover"]
+            )
     )
 }
 

@@ -49,20 +49,14 @@ async fn commit(controller: &Controller, updates: Vec<RegistryUpdate>) {
 
 /// The next step of each failover that has one.
 fn next_steps(controller: &Controller) -> Vec<RegistryUpdate> {
-    let (active, has_news) = controller.read(|cluster| {
-        let active = (cluster.catalog.failovers.iter()).filter(|(_, entry)| entry.is_active());
-        let soft = &cluster.fleet.failovers;
-        let has_news = (active.clone()).any(|(host, entry)| !soft.has_seen(host, entry.id));
-        (
-            Vec::from_iter(active.map(|(host, _)| host.clone())),
-            has_news,
-        )
+    let has_news = controller.read(|cluster| {
+        let mut active = (cluster.catalog.failovers.iter()).filter(|(_, entry)| entry.is_active());
+        active.any(|(host, entry)| !cluster.fleet.failovers.has_seen(host, entry.id))
     });
     if has_news {
         note_orders(&mut controller.state.write());
     }
-    let step = |host| controller.read(|cluster| failover::step(cluster, host));
-    active.iter().filter_map(step).collect()
+    controller.read(failover::steps)
 }
 
 fn note_orders(State { catalog, fleet, .. }: &mut State) {
@@ -101,7 +95,14 @@ fn automatic_orders(controller: &Controller, limit: Seconds) -> Vec<RegistryUpda
     let order = |host| {
         controller.read(|cluster| {
             let is_due = failover::is_due(cluster, host, limit);
-            is_due.then(|| failover::order(cluster, host, failover::Terms::Automatic).ok())?
+            is_due.then(|| {
+                failover::order(
+                    cluster,
+                    std::slice::from_ref(host),
+                    failover::Terms::Automatic,
+                )
+                .ok()
+            })?
         })
     };
     silent.iter().filter_map(order).collect()

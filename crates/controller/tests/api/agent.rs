@@ -646,6 +646,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         is_retiring: false,
         is_on_probation: false,
         is_owner_silent: false,
+        apply_error: None,
         fault_kind: None,
         unreadable_blocks: Vec::new(),
         uncompared: Vec::new(),

@@ -1,13 +1,16 @@
 //! Tests of when the disks of a VM begin to revert. The agents here store a revert only when a test says so.
 
 use tidewater_api::*;
-use tidewater_ownership::{ClientAddress, PlainClient, Revert, RevertStage};
+use tidewater_ownership::{
+    Change, ClientAddress, PlainClient, Position, Revert, RevertChange, RevertStage,
+};
 
 use crate::cluster::{Cluster, assert_refused, name, until};
 
 on_both_registries! {
     a_cold_start_before_every_owner_has_stored_the_order_calls_all_of_it_off,
     a_restored_registry_begins_every_disk_if_one_has_begun,
+    a_second_order_that_a_cold_start_calls_off_leaves_no_half_reverted_vm_to_guests,
     a_standbys_word_reverts_no_disk,
     a_plain_writer_that_may_come_back_keeps_every_disk_from_its_revert,
     a_full_host_is_given_no_revert,
@@ -114,6 +117,40 @@ async fn a_restored_registry_begins_every_disk_if_one_has_begun(mut cluster: Clu
     cluster.client.abandon_revert(&request).await.unwrap();
     until_all_are(&cluster, RevertStage::Over).await;
     assert_refused(cluster.client.abandon_revert(&request).await, "no revert");
+}
+
+async fn a_second_order_that_a_cold_start_calls_off_leaves_no_half_reverted_vm_to_guests(
+    mut cluster: Cluster,
+) {
+    create_vm(&cluster).await;
+    order(&cluster).await;
+    for stage in [RevertStage::Ordered, RevertStage::Begun] {
+        until_all_are(&cluster, stage).await;
+        for disk in DISKS {
+            store(&cluster, disk, "ash").await;
+        }
+    }
+    let record = cluster.record("root").await;
+    let end = RevertChange::End {
+        copy: record.owner.copy,
+        count: 1,
+        position: Position {
+            epoch: record.epoch,
+            ..Position::default()
+        },
+    };
+    let ended = cluster.agents["ash"].compare_and_swap(&record, Change::Revert(end));
+    assert!(ended.await.unwrap().won);
+    store(&cluster, "root", "ash").await;
+    // The disk that is half done must wait for the other's owner to store this order.
+    order(&cluster).await;
+
+    cluster.start_cold().await;
+    let is_decided =
+        |[logs, root]: &[Revert; 2]| logs.is_halted() && root.stage == RevertStage::Over;
+    until(async || reverts(&cluster).await.filter(is_decided)).await;
+    let unserved = cluster.client.disk(&name("logs")).await.unwrap().unserved;
+    assert!(unserved.unwrap().contains("--abandon"));
 }
 
 async fn a_standbys_word_reverts_no_disk(mut cluster: Cluster) {

@@ -81,6 +81,7 @@ const MAINTENANCE: &[&str] = &[
     "POST /v1/moves/{id}/abort",
     "POST /v1/moves/{id}/complete",
     "PUT /v1/moves/{id}/limit",
+    "POST /v1/racks/{rack}/failover",
     "POST /v1/rebalancings",
     "DELETE /v1/rebalancings",
     "POST /v1/rollouts",

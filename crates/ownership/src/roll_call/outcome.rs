@@ -78,11 +78,13 @@ impl DiskRecord {
     /// Returns the record in which the standby owns the disk, because an operator gives up what only the silent owner has.
     ///
     /// This is a forced start of a disk that does not wait. Nothing stops an owner that is only cut off, so its copy is
-    /// kept with all that it goes on to acknowledge. A record in doubt may name the wrong copies, and so is left alone.
+    /// kept with all that it goes on to acknowledge. A record that no roll call has settled may name the wrong copies, and so is
+    /// left alone. So is a provisional one that some other copy contradicts.
     pub fn start_from_standby(&self, call: &RollCall) -> Option<Self> {
         let standby = &self.standby.as_ref()?.location;
-        let is_abandoned =
-            !self.deleted && !self.is_in_doubt(call) && !call.has_answered(&self.owner.host);
+        let is_known =
+            self.generation == call.generation && self.other_claimants(call).next().is_none();
+        let is_abandoned = !self.deleted && is_known && !call.has_answered(&self.owner.host);
         let mut candidates = self.candidates(call).into_iter();
         let chosen =
             candidates.find(|it| it.location == *standby && !self.differs(standby.copy))?;

@@ -104,7 +104,7 @@ pub(crate) fn waiting(
     for answer in (candidates.iter()).filter(|it| may_be_half_reverted(cluster, &it.location)) {
         let host = &answer.location.host;
         reason += &format!(
-            " (the copy on {host} may lack the end of a revert, and would first go back to that snapshot)"
+            " (the copy on {host} may lack the end of a revert, so guests would be kept out until you revert it again or abandon that)"
         );
     }
     // An owner whose files were copied vouches for less than its image may hold.

@@ -9,17 +9,16 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::fleet::Seconds;
-use tidewater_cluster::store::{
-    FailoverGroup, FailoverStage, LostWrites, RegistryUpdate, Versioned,
-};
+use tidewater_cluster::store::{FailoverStage, LostWrites};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DiskRecord, HostName};
 
-use super::choice::{Group, Obstacle, obstacle};
-use super::stages::{begun, fence};
+use super::choice::{Obstacle, Plan, standbys_host};
+use super::stages::{begun, fences};
+use super::units::Unit;
 use crate::disks::{has_unproven_point, revise_within, why_start_tears};
 use crate::facts::standbys::{measured_lag, point_taken_at};
+use crate::reverts;
 use crate::roll_call::{self, Absentees};
 use crate::standbys::{PromotionObstacle, check_failover};
 
@@ -28,8 +27,10 @@ use crate::standbys::{PromotionObstacle, check_failover};
 pub(crate) enum LossObstacle {
     #[error(transparent)]
     Standby(PromotionObstacle),
-    #[error("the registry has restarted, and may not know the disk's last owner")]
-    Unconfirmed,
+    #[error("the standby's host, {0}, is being failed over too")]
+    StandbyLost(HostName),
+    #[error("the standby has no recovery point")]
+    NoPoint,
     #[error("the standby's files were copied or changed from outside")]
     Unproven,
     #[error("{0}")]
@@ -41,16 +42,25 @@ pub(crate) enum LossObstacle {
 }
 
 /// What the disk loses at most, if its standby takes over now.
-pub(crate) fn estimate(cluster: &Cluster, record: &DiskRecord) -> Result<LostWrites, LossObstacle> {
+pub(crate) fn estimate(
+    cluster: &Cluster,
+    unit: &Unit,
+    record: &DiskRecord,
+) -> Result<LostWrites, LossObstacle> {
     use PromotionObstacle::{Asynchronous, InDoubt, OutOfSync};
+    match standbys_host(cluster, unit, record) {
+        Some(Obstacle::StandbyLost(host)) => return Err(LossObstacle::StandbyLost(host)),
+        Some(Obstacle::Standby(obstacle)) => return Err(LossObstacle::Standby(obstacle)),
+        _ => {}
+    }
     match check_failover(cluster, record) {
         Ok(_) | Err(Asynchronous | OutOfSync | InDoubt(_)) => {}
         Err(obstacle) => return Err(LossObstacle::Standby(obstacle)),
     }
     let standby = &record.standby.as_ref().expect("that was checked").location;
     let owner = &record.owner.host;
-    if record.provisional.is_some() {
-        return Err(LossObstacle::Unconfirmed);
+    if point_taken_at(cluster, standby).is_none() {
+        return Err(LossObstacle::NoPoint);
     } else if has_unproven_point(cluster, standby) {
         return Err(LossObstacle::Unproven);
     } else if let Some(why) = why_start_tears(cluster, record, &standby.host) {
@@ -67,73 +77,49 @@ pub(crate) fn estimate(cluster: &Cluster, record: &DiskRecord) -> Result<LostWri
     })
 }
 
-/// Whether every disk of `group` can be started with a loss of at most `seconds_max`.
-pub(super) fn is_acceptable(cluster: &Cluster, group: &Group, seconds_max: u64) -> bool {
-    group
-        .disks
-        .iter()
-        .all(|record| match obstacle(cluster, group, record, false) {
-            Some(Obstacle::TooManyDisks) => false,
-            obstacle if record.owner.host != *group.host => obstacle.is_none(),
-            _ => estimate(cluster, record).is_ok_and(|it| it.seconds <= seconds_max),
-        })
-}
-
-/// Starts all the disks that `group` has on its host, and fences its guest there, in one update. The standbys must have
-/// reported since `seen_at`. The update is `None` if that was refused after all, and the group's stage then says why.
-pub(super) fn begin(
-    cluster: &Cluster,
-    group: &Group,
-    seen_at: Seconds,
-) -> (FailoverGroup, Option<RegistryUpdate>) {
-    let mut begun = begun(group, FailoverStage::Promoting);
-    let absentees = Absentees::of(cluster);
-    let update = group
-        .disks
-        .iter()
-        .try_fold(cluster.new_update(), |update, record| {
-            match record.owner.host == *group.host {
-                true => start(cluster, update, record, &absentees, seen_at),
-                false => {
-                    let changes = Vec::from_iter(fence(record, group.host));
-                    revise_within(cluster, update, record, &changes, None)
-                }
-            }
-        });
-    match &update {
-        Ok(_) => {
-            let losses = group
-                .owned()
-                .filter_map(|it| Some((it.id, estimate(cluster, it).ok()?)));
-            begun.losses = losses.collect();
-        }
-        Err(why) => begun.stage = FailoverStage::Failed(why.to_string()),
-    }
-    (begun, update.ok())
-}
-
-fn start(
-    cluster: &Cluster,
-    update: RegistryUpdate,
-    record: &Versioned<DiskRecord>,
-    absentees: &Absentees,
-    since: Seconds,
-) -> ApiResult<RegistryUpdate> {
-    roll_call::hold(cluster, record, absentees, since, |call| {
+/// Plans to start all the disks that `unit` has on its hosts, and to fence its guests there.
+pub(super) fn begin(cluster: &Cluster, unit: &Unit) -> ApiResult<Plan> {
+    let (absentees, since) = (Absentees::of(cluster), unit.lost.asked_at);
+    let (mut update, mut blocked) = (cluster.new_update(), None);
+    for record in &unit.disks {
         let (disk, host) = (&record.name, &record.owner.host);
-        let mut next = (record.start_from_standby(call))
-            .ok_or_else(|| ApiError::conflict(format!("the standby of {disk} cannot serve")))?;
-        if let Some(change) = fence(&next, host) {
-            next = next
-                .apply(&change, call.now)
-                .map_err(ApiError::conflict)?
-                .record;
+        if !unit.owns(record) {
+            let changes = Vec::from_iter(fences(record, unit.hosts()));
+            update = revise_within(cluster, update, record, &changes, None)?;
+            blocked = blocked.or_else(|| reverts::why_stuck_on(cluster, record, &record.owner));
+            continue;
         }
-        let update = update.note(format!(
-            "an operator has given up the last writes of {disk} on {host}"
-        ));
-        Ok(roll_call::store_settlement(
-            cluster, update, record, next, call,
-        ))
+        update = roll_call::hold(cluster, record, &absentees, since, |call| {
+            let mut next = record.start_from_standby(call).ok_or_else(|| {
+                ApiError::conflict(format!(
+                    "the standby of {disk} cannot serve, or another copy says that it owns the disk"
+                ))
+            })?;
+            for change in Vec::from_iter(fences(&next, unit.hosts())) {
+                next = (next.apply(&change, call.now).map_err(ApiError::conflict)?).record;
+            }
+            blocked =
+                (blocked.take()).or_else(|| reverts::why_stuck_on(cluster, &next, &next.owner));
+            let note = format!("an operator has given up the last writes of {disk} on {host}");
+            ApiResult::Ok(roll_call::store_settlement(
+                cluster,
+                update.note(note),
+                record,
+                next,
+                call,
+            ))
+        })?;
+    }
+    let mut groups = begun(unit, &FailoverStage::Promoting);
+    for (begun, group) in groups.iter_mut().zip(&unit.groups) {
+        let losses = group
+            .owned()
+            .filter_map(|it| Some((it.id, estimate(cluster, unit, it).ok()?)));
+        begun.losses = losses.collect();
+    }
+    Ok(Plan {
+        groups,
+        update,
+        blocked,
     })
 }

@@ -11,6 +11,7 @@ use tidewater_cluster::store::{
 use tidewater_ownership::{AttachMode, Change, DiskRecord, HostName};
 use tidewater_planner::{Candidate, MachineNeeds, Seat, Share, may_take};
 
+use super::lost::Lost;
 use crate::disks::revise_within;
 use crate::placement;
 use crate::vms::{arrived_on, has_usable_definition, restart_machine};
@@ -154,6 +155,7 @@ fn choose_host<'a>(
         },
         ..MachineNeeds::default()
     };
+    let lost = Lost::stored(cluster, failed, cluster.catalog.failovers.get(failed)?);
     let rank = |host: &'a HostName| {
         let compute = placement::compute(cluster, host)?;
         compute.can_run(vm, &essential).ok()?;
@@ -174,7 +176,8 @@ fn choose_host<'a>(
         let is_open = !cluster.catalog.hosts.get(host)?.cordoned;
         // A domain that is active there would be taken for the restarted machine. A migration's destination
         // may get such a domain at any moment, whatever it has reported.
-        let is_usable = host != failed
+        let is_usable = !lost.includes(cluster, host)
+            && !cluster.catalog.rollouts.is_patching(host)
             && Some(host) != destination
             && cluster.is_up(host)
             && cluster.catalog.emptying(host).is_none()

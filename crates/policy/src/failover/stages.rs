@@ -1,130 +1,156 @@
-//! Takes one group of a failover from each stage to the next. The parent module describes the stages.
+//! Takes one unit of a failover from each stage to the next. The parent module describes the stages.
+
+use std::collections::BTreeMap;
 
 use tidewater_api::MoveState;
 use tidewater_cluster::store::{FailoverGroup, FailoverStage, RegistryUpdate};
 use tidewater_cluster::{ApiResult, Cluster};
 use tidewater_ownership::{Change, DiskRecord, HostName, Move};
 
-use super::choice::Group;
+use super::choice::Plan;
+use super::together::Crew;
+use super::units::Unit;
 use crate::disks::revise_within;
 use crate::facts::moves;
+use crate::reverts;
 use crate::standbys::{check_failover, start_promotion, withdraw_for_failover};
 
 /// A hold is released only on a report of the standby that is this recent. The host of a held
 /// promotion reports twenty times a second, so this is time for four reports.
 const STANDBY_REPORT_SECONDS: f64 = 0.2;
 
-/// The entry of a `group` that has been accepted, with no disk's fate in it yet.
-pub(super) fn begun(group: &Group, stage: FailoverStage) -> FailoverGroup {
-    FailoverGroup {
+/// What has become of a crew.
+#[derive(Debug)]
+pub(super) enum Progress {
+    /// All of its groups go to this stage, with this update.
+    Next(FailoverStage, RegistryUpdate),
+    /// Its disks are served, and their guests fenced.
+    Served,
+}
+
+/// The entries of a `unit` that has been accepted, with no disk's fate in them yet.
+pub(super) fn begun(unit: &Unit, stage: &FailoverStage) -> Vec<FailoverGroup> {
+    let groups = unit.groups.iter().map(|group| FailoverGroup {
         vm: group.vm.cloned(),
-        disks: group.disks.iter().map(|record| record.id).collect(),
+        disks: unit.disks.iter().map(|record| record.id).collect(),
         promotions: Default::default(),
         losses: Default::default(),
         restart: None,
         attached: group.attached().map(|record| record.id).collect(),
-        stage,
-    }
+        stage: stage.clone(),
+    });
+    groups.collect()
 }
 
-/// Starts the promotions of a group that has been accepted. The update is `None` if they were refused
-/// after all, and the group's stage then says why.
-pub(super) fn begin(cluster: &Cluster, group: &Group) -> (FailoverGroup, Option<RegistryUpdate>) {
-    let promotions = group.owned().count();
-    let held = promotions > 1 || (promotions == 1 && group.attached().next().is_some());
+/// Plans the promotions of a unit that loses no write.
+pub(super) fn begin(cluster: &Cluster, unit: &Unit) -> ApiResult<Plan> {
+    let promotions = unit.owned().count();
+    let has_guest = unit.groups.iter().any(|it| it.attached().next().is_some());
+    let held = promotions > 1 || (promotions == 1 && has_guest);
     let stage = match held {
         true => FailoverStage::Preparing,
         false => FailoverStage::Promoting,
     };
-    let mut begun = begun(group, stage);
-    let mut update = Ok(cluster.new_update());
-    for record in &group.disks {
-        let mut changes = Vec::new();
-        if let Some(standby) =
-            (record.standby.as_ref()).filter(|_| record.owner.host == *group.host)
-        {
+    let (mut update, mut started, mut blocked) = (cluster.new_update(), BTreeMap::new(), None);
+    for record in &unit.disks {
+        let (mut changes, mut next_owner) = (Vec::new(), &record.owner);
+        if let Some(standby) = record.standby.as_ref().filter(|_| unit.owns(record)) {
             let id;
             (changes, id) = start_promotion(record, &standby.location, held, withdraw_for_failover);
-            begun.promotions.insert(record.id, id);
+            started.insert(record.id, id);
+            next_owner = &standby.location;
         }
-        changes.extend(fence(record, group.host).filter(|_| !held));
-        update = update.and_then(|update| revise_within(cluster, update, record, &changes, None));
+        changes.extend(fences(record, unit.hosts()).filter(|_| !held));
+        update = revise_within(cluster, update, record, &changes, None)?;
+        blocked = blocked.or_else(|| reverts::why_stuck_on(cluster, record, next_owner));
     }
-    if let Err(why) = &update {
-        begun.stage = FailoverStage::Failed(why.to_string());
+    let mut groups = begun(unit, &stage);
+    for (begun, group) in groups.iter_mut().zip(&unit.groups) {
+        let own = group
+            .owned()
+            .filter_map(|it| Some((it.id, *started.get(&it.id)?)));
+        begun.promotions = own.collect();
     }
-    (begun, update.ok())
+    Ok(Plan {
+        groups,
+        update,
+        blocked,
+    })
 }
 
-/// Returns the group's next stage and the update that goes with it, or `None` if the group must wait.
-/// `is_needless` says that the failover is automatic, and that its host has come back.
-pub(super) fn advance(
-    cluster: &Cluster,
-    host: &HostName,
-    group: &FailoverGroup,
-    is_needless: bool,
-) -> Option<(FailoverStage, Option<RegistryUpdate>)> {
-    let records = Vec::from_iter(
-        cluster
-            .catalog
-            .records(&group.disks)
-            .filter(|it| !it.deleted),
-    );
-    if !records
-        .iter()
-        .all(|record| cluster.catalog.is_settled(record))
-    {
+/// Returns how far the crew has got, or `None` if it must wait.
+pub(super) fn advance(cluster: &Cluster, crew: &Crew) -> Option<Progress> {
+    let records = Vec::from_iter(cluster.catalog.records(crew.disks).filter(|it| !it.deleted));
+    if !records.iter().all(|it| cluster.catalog.is_settled(it)) {
         return None;
     }
-    let mut under_way =
-        (records.iter()).filter_map(|record| Some((record, promotion(group, record)?)));
-    let failure = records
-        .iter()
-        .find_map(|record| failure(cluster, host, group, record));
-    if group.stage == FailoverStage::Preparing {
-        let returned = || is_needless.then(|| format!("{host} has reported again"));
+    let groups = || crew.members.iter().map(|(_, group)| *group);
+    let job_of = |record: &DiskRecord| groups().find_map(|it| promotion(it, record)).cloned();
+    let under_way = Vec::from_iter(records.iter().filter_map(|it| Some((it, job_of(it)?))));
+    let failure = (crew.members.iter()).find_map(|(host, group)| {
+        records
+            .iter()
+            .find_map(|it| failure(cluster, host, group, it))
+    });
+    let fail = |why: String, is_ended: fn(&Move) -> bool| {
+        let abort = |it: &DiskRecord| {
+            Vec::from_iter(job_of(it).filter(is_ended).map(|job| Change::Abort(job.id)))
+        };
+        let update = change_each(cluster, crew, abort, Some(&why)).ok()?;
+        Some(Progress::Next(FailoverStage::Failed(why), update))
+    };
+    if crew.is_preparing {
+        let is_back = |host: &&HostName| {
+            cluster.is_up(host)
+                && (cluster.catalog.failovers.get(*host)).is_some_and(|it| it.is_automatic)
+        };
+        let returned =
+            || (crew.hosts().find(is_back)).map(|host| format!("{host} has reported again"));
         // A held promotion does not complete, so this stage is from before a restore of the registry.
-        let has_ended = under_way.clone().next().is_none();
-        let ended = || has_ended.then(|| "its promotions have ended without it".to_owned());
+        let ended =
+            || (under_way.is_empty()).then(|| "its promotions have ended without it".to_owned());
         if let Some(why) = failure.or_else(returned).or_else(ended) {
-            let abort = |record: &DiskRecord| {
-                let job = promotion(group, record).filter(|job| job.held);
-                Vec::from_iter(job.map(|job| Change::Abort(job.id)))
-            };
-            let update = change_each(cluster, group, abort, Some(&why)).ok()?;
-            return Some((FailoverStage::Failed(why), Some(update)));
+            return fail(why, |job| job.held);
         }
-        if !under_way.all(|(record, job)| is_prepared(cluster, record, job)) {
+        if !(under_way.iter()).all(|(record, job)| is_prepared(cluster, record, job)) {
             return None;
         }
         let release = |record: &DiskRecord| {
-            let release = promotion(group, record).map(|job| Change::ReleaseHold(job.id));
-            Vec::from_iter(release.into_iter().chain(fence(record, host)))
+            let release = job_of(record).map(|job| Change::ReleaseHold(job.id));
+            Vec::from_iter(release.into_iter().chain(fences(record, crew.hosts())))
         };
-        let update = change_each(cluster, group, release, None).ok()?;
-        return Some((FailoverStage::Promoting, Some(update)));
+        let update = change_each(cluster, crew, release, None).ok()?;
+        return Some(Progress::Next(FailoverStage::Promoting, update));
     }
-    if under_way.next().is_some() {
+    if !under_way.is_empty() {
         // The standbys win their disks all together, so the others would wait for the failed one in vain.
-        let mut promoted = records
-            .iter()
-            .filter(|it| group.promotions.contains_key(&it.id));
-        let why = failure.filter(|_| promoted.all(|record| record.owner.host == *host))?;
-        let abort =
-            |it: &DiskRecord| Vec::from_iter(promotion(group, it).map(|job| Change::Abort(job.id)));
-        let update = change_each(cluster, group, abort, Some(&why)).ok()?;
-        return Some((FailoverStage::Failed(why), Some(update)));
+        let has_moved = |(host, group): &(&HostName, &FailoverGroup)| {
+            (records.iter())
+                .any(|it| group.promotions.contains_key(&it.id) && it.owner.host != **host)
+        };
+        return fail(
+            failure.filter(|_| !crew.members.iter().any(has_moved))?,
+            |_| true,
+        );
     }
     if let Some(why) = failure {
-        return Some((FailoverStage::Failed(why), None));
+        return Some(Progress::Next(
+            FailoverStage::Failed(why),
+            cluster.new_update(),
+        ));
     }
-    let is_ready =
-        |record: &DiskRecord| cluster.is_serving(record) && cluster.are_fences_enforced(record);
+    let mut unready =
+        (records.iter()).filter(|it| groups().any(|group| is_awaited(cluster, group, it)));
+    unready.next().is_none().then_some(Progress::Served)
+}
+
+/// Whether the group cannot be done, because no guest can use the disk yet, or the old one still can.
+pub(crate) fn is_awaited(cluster: &Cluster, group: &FailoverGroup, record: &DiskRecord) -> bool {
+    let is_ready = cluster.is_serving(record)
+        && cluster.are_fences_enforced(record)
+        && record.attachments.reverting().is_none();
     // A disk that has been taken out of the VM no longer keeps it down.
-    let mut needed = records
-        .iter()
-        .filter(|it| group.vm.is_none() || it.vm == group.vm);
-    (needed.all(|record| is_ready(record))).then_some((FailoverStage::Done, None))
+    !is_ready && !record.deleted && (group.vm.is_none() || record.vm == group.vm)
 }
 
 /// Whether the group is still promoting or has yet to fence. After that it only waits for its disks to be served, which
@@ -137,9 +163,13 @@ pub(super) fn is_at_work(cluster: &Cluster, group: &FailoverGroup) -> bool {
         || (group.is_active() && records.any(|it| may_be_promoted(it)))
 }
 
-/// The change that fences the guest on `host`, if the disk has one there.
-pub(super) fn fence(record: &DiskRecord, host: &HostName) -> Option<Change> {
-    (record.attachments.on(host)).map(|_| Change::Fence(host.clone()))
+/// The changes that fence the disk's guests on `hosts`.
+pub(super) fn fences<'a>(
+    record: &DiskRecord,
+    hosts: impl Iterator<Item = &'a HostName>,
+) -> impl Iterator<Item = Change> {
+    let attached = hosts.filter(|host| record.attachments.on(host).is_some());
+    attached.map(|host| Change::Fence(host.clone()))
 }
 
 /// The promotion that `group` has started for the disk, unless it has ended.
@@ -187,18 +217,15 @@ fn is_prepared(cluster: &Cluster, record: &DiskRecord, job: &Move) -> bool {
     !job.held || (is_ready && is_alive)
 }
 
-/// One update that makes the `changes` to every disk of `group`, and holds only if none of them has
+/// One update that makes the `changes` to every disk of `crew`, and holds only if none of them has
 /// changed meanwhile.
 fn change_each(
     cluster: &Cluster,
-    group: &FailoverGroup,
+    crew: &Crew,
     changes: impl Fn(&DiskRecord) -> Vec<Change>,
     reason: Option<&str>,
 ) -> ApiResult<RegistryUpdate> {
-    let mut records = cluster
-        .catalog
-        .records(&group.disks)
-        .filter(|it| !it.deleted);
+    let mut records = cluster.catalog.records(crew.disks).filter(|it| !it.deleted);
     records.try_fold(cluster.new_update(), |update, record| {
         revise_within(cluster, update, record, &changes(record), reason)
     })

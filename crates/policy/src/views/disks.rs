@@ -82,9 +82,12 @@ pub fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         provisioning: record.provisioning,
         limits: record.io_limits,
         filling: cluster.filling(record).cloned(),
-        reverting_to: attachments.reverting().map(|revert| {
-            (record.snapshot(revert.to)).map_or(revert.to.to_string(), |it| it.name.to_string())
-        }),
+        reverting_to: attachments
+            .reverting()
+            .filter(|it| !it.is_halted())
+            .map(|revert| {
+                (record.snapshot(revert.to)).map_or(revert.to.to_string(), |it| it.name.to_string())
+            }),
         recovered_from: None,
     }
 }

@@ -1,75 +1,139 @@
 //! The failover of a host as operators see it, with the next step for each disk that was refused.
 
 use tidewater_api::{Failover, FailoverState, Loss, RefusedDisk, RestartedVm};
-use tidewater_cluster::fleet::{Seconds, Silence};
+use tidewater_cluster::fleet::{Seconds, Silence, UP_SECONDS};
 use tidewater_cluster::store::{FailoverEntry, FailoverGroup, FailoverStage, LostWrites};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, hung_drive};
-use tidewater_ownership::{DiskRecord, HostName, Refusal};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Refusal};
 
 use super::vms::machine_error;
 use crate::checks::explain_wait;
 use crate::disks::{recovery_advice, start_command};
 use crate::facts::machines;
-use crate::failover::{self, Choice, DISKS_PER_STEP_MAX, Group, Obstacle, Terms};
-use crate::reverts::may_be_half_reverted;
+use crate::failover::{self, DISKS_PER_STEP_MAX, Decision, Group, Lost, Obstacle, Terms, Unit};
+use crate::reverts;
 use crate::standbys::PromotionObstacle;
+
+/// A failover that has lasted this long says what it waits for, even if nothing is known to be wrong. It is a judgement, at
+/// thirty times what a failover takes.
+const OVERDUE_SECONDS: Seconds = 60.0;
 
 /// The latest failover of `host`.
 pub fn failover(cluster: &Cluster, host: &HostName) -> ApiResult<Failover> {
-    let entry = cluster.catalog.failovers.get(host);
-    let entry = entry.ok_or_else(|| ApiError::not_found(format!("{host} has no failover")))?;
     let catalog = cluster.catalog;
-    let promotions =
-        (entry.groups.iter()).flat_map(|it| it.promotions.keys().chain(it.losses.keys()));
-    let losses = entry.groups.iter().flat_map(|it| &it.losses);
-    let losses = losses.filter_map(|(id, lost)| Some(loss(cluster, catalog.disks.get(id)?, *lost)));
-    let promoted = (catalog.records(promotions)).filter(|record| record.owner.host != *host);
-    let attached = entry.groups.iter().flat_map(|group| &group.attached);
-    let fenced = (catalog.records(attached)).filter(|it| it.attachments.on(host).is_none());
-    let vms = Vec::from_iter(
-        entry
-            .groups
-            .iter()
-            .filter_map(|it| restarted_vm(cluster, host, it)),
-    );
-    let (state, refused) = if entry.is_active() {
-        (FailoverState::Promoting, Vec::new())
-    } else {
-        let groups = failover::groups(cluster, host);
-        let refused = groups.iter().flat_map(|it| refusals(cluster, entry, it));
-        match vms.iter().any(|vm| !vm.is_done && vm.error.is_none()) {
-            true => (FailoverState::Restarting, refused.collect()),
-            false => (FailoverState::Ended, refused.collect()),
-        }
-    };
-    Ok(Failover {
-        host: host.clone(),
+    let entry = catalog.failovers.get(host);
+    let entry = entry.ok_or_else(|| ApiError::not_found(format!("{host} has no failover")))?;
+    let mut shown = Failover {
         is_automatic: entry.is_automatic,
         ordered_at: entry.ordered_at,
-        dry_run: false,
-        state,
-        losses: losses.collect(),
-        promoted: promoted.map(|record| record.name.clone()).collect(),
-        refused,
-        fenced: fenced.map(|record| record.name.clone()).collect(),
-        vms,
         blocked: blockage(cluster, host, entry),
+        ..nothing_done(host)
+    };
+    let own = entry.groups.iter().map(|group| (host, group));
+    for (from, group) in own.chain(taken_along(cluster, entry)) {
+        let promoted = catalog.records(group.promotions.keys().chain(group.losses.keys()));
+        let promoted = promoted.filter(|it| it.owner.host != *from);
+        shown.promoted.extend(promoted.map(|it| it.name.clone()));
+        let losses = group.losses.iter();
+        (shown.losses)
+            .extend(losses.filter_map(|(id, it)| Some(loss(catalog.disks.get(id)?, *it))));
+        let fenced =
+            (catalog.records(&group.attached)).filter(|it| it.attachments.on(from).is_none());
+        shown.fenced.extend(fenced.map(|it| it.name.clone()));
+        shown.vms.extend(restarted_vm(cluster, from, group));
+    }
+    let is_promoting =
+        entry.is_active() || taken_along(cluster, entry).any(|(_, it)| it.is_active());
+    if !is_promoting || shown.blocked.is_some() {
+        let is_open = |group: &Group| {
+            (group.disks.iter())
+                .any(|it| entry.group_of(it.id).is_some_and(FailoverGroup::is_active))
+        };
+        for group in (failover::groups(cluster, host).into_iter()).filter(|it| !is_open(it)) {
+            let unit = Unit::of(cluster, Lost::stored(cluster, host, entry), group);
+            let decision = failover::decide(cluster, &unit);
+            (shown.refused).extend(refusals(cluster, &unit, &decision, Some(entry)));
+        }
+    }
+    if is_promoting {
+        shown.state = FailoverState::Promoting;
+    } else if shown.vms.iter().any(|vm| !vm.is_done && vm.error.is_none()) {
+        shown.state = FailoverState::Restarting;
+    }
+    Ok(shown)
+}
+
+/// The groups of other orders' hosts that were begun together with those of `entry`.
+fn taken_along<'a>(
+    cluster: &'a Cluster,
+    entry: &'a FailoverEntry,
+) -> impl Iterator<Item = (&'a HostName, &'a FailoverGroup)> {
+    let earlier = (cluster.catalog.failovers.iter())
+        .filter(|(_, it)| it.id != entry.id && it.ordered_at <= entry.ordered_at);
+    let groups = earlier.flat_map(|(host, it)| it.groups.iter().map(move |group| (host, group)));
+    let soft = &cluster.fleet.failovers;
+    groups.filter(move |(host, group)| {
+        let own = (group.disks.first()).and_then(|disk| entry.group_of(*disk));
+        own.is_some_and(|it| it.disks == group.disks)
+            && cluster
+                .host_status(host)
+                .is_none_or(|it| it.received <= soft.seen_at(host))
     })
 }
 
-/// What a failover of `host` on these `terms` would do, by the reports since `asked_at`.
+/// What a failover of `hosts` on these `terms` would do on each of them, by the reports since `asked_at`.
 pub fn failover_plan(
     cluster: &Cluster,
-    host: &HostName,
+    hosts: &[HostName],
     terms: Terms,
     asked_at: Seconds,
-) -> Failover {
-    let entry = failover::new_entry(cluster, terms);
-    let mut plan = Failover {
+) -> Vec<Failover> {
+    let lost = Lost::planned(hosts, terms, asked_at);
+    let plan_for = |host| {
+        let mut shown = Failover {
+            dry_run: true,
+            ..nothing_done(host)
+        };
+        for group in failover::groups(cluster, host) {
+            foresee(cluster, &Unit::of(cluster, lost, group), &mut shown);
+        }
+        shown
+    };
+    hosts.iter().map(plan_for).collect()
+}
+
+/// Adds what would become of `unit` to the dry run of its first group's host.
+fn foresee(cluster: &Cluster, unit: &Unit, shown: &mut Failover) {
+    let decision = failover::decide(cluster, unit);
+    let Decision::Accept(plan) = decision else {
+        let losses = (unit.groups[0].owned())
+            .filter_map(|it| Some(loss(it, failover::estimate(cluster, unit, it).ok()?)));
+        shown.losses.extend(losses);
+        return (shown.refused).extend(refusals(cluster, unit, &decision, None));
+    };
+    for (group, begun) in unit.groups.iter().zip(&plan.groups) {
+        if *group.host == shown.host || !unit.lost.names(cluster, group.host) {
+            shown
+                .promoted
+                .extend(group.owned().map(|it| it.name.clone()));
+            shown
+                .fenced
+                .extend(group.attached().map(|it| it.name.clone()));
+            let losses = group
+                .owned()
+                .filter_map(|it| Some(loss(it, *begun.losses.get(&it.id)?)));
+            shown.losses.extend(losses);
+        }
+    }
+    shown.blocked = shown.blocked.take().or(plan.blocked);
+}
+
+fn nothing_done(host: &HostName) -> Failover {
+    Failover {
         host: host.clone(),
         is_automatic: false,
-        ordered_at: entry.ordered_at,
-        dry_run: true,
+        ordered_at: jiff::Timestamp::now(),
+        dry_run: false,
         state: FailoverState::Ended,
         promoted: Vec::new(),
         losses: Vec::new(),
@@ -77,36 +141,11 @@ pub fn failover_plan(
         fenced: Vec::new(),
         vms: Vec::new(),
         blocked: None,
-    };
-    for group in failover::groups(cluster, host) {
-        let choice = failover::choose(cluster, &group, &entry, asked_at);
-        let lossy = group.owned().filter(|_| choice != Choice::Accept);
-        (plan.losses).extend(
-            lossy.filter_map(|it| Some(loss(cluster, it, failover::estimate(cluster, it).ok()?))),
-        );
-        if matches!(choice, Choice::Accept | Choice::AcceptLoss) {
-            plan.promoted
-                .extend(group.owned().map(|it| it.name.clone()));
-            plan.fenced
-                .extend(group.attached().map(|it| it.name.clone()));
-        } else {
-            plan.refused.extend(refusals(cluster, &entry, &group));
-        }
     }
-    plan
 }
 
-/// Whether the disk's standby would have to finish a revert if it took over, or has taken over and is doing so.
-fn repeats_revert(cluster: &Cluster, record: &DiskRecord) -> bool {
-    record.attachments.reverting().is_some()
-        || (record.standby.as_ref()).is_some_and(|it| {
-            cluster.is_up(&it.location.host) && may_be_half_reverted(cluster, &it.location)
-        })
-}
-
-fn loss(cluster: &Cluster, record: &DiskRecord, lost: LostWrites) -> Loss {
+fn loss(record: &DiskRecord, lost: LostWrites) -> Loss {
     Loss {
-        repeats_revert: repeats_revert(cluster, record),
         disk: record.name.clone(),
         loss_seconds: lost.seconds,
         point_taken_at: lost.point_taken_at,
@@ -114,18 +153,21 @@ fn loss(cluster: &Cluster, record: &DiskRecord, lost: LostWrites) -> Loss {
 }
 
 /// The sentence that ends the refusal of a disk, about the loss that would bring it back under its own name.
-fn loss_advice(cluster: &Cluster, entry: &FailoverEntry, record: &DiskRecord) -> String {
-    let is_asked = entry.loss_seconds_max.is_some() && record.standby.is_some();
-    match failover::estimate(cluster, record) {
-        Ok(LostWrites { seconds, .. }) if entry.loss_seconds_max < Some(seconds) => format!(
+fn loss_advice(cluster: &Cluster, unit: &Unit, record: &DiskRecord) -> String {
+    let (host, standby) = (&record.owner.host, record.standby.as_ref());
+    let accepted = (unit.lost.terms_of(cluster, host)).and_then(Terms::loss_seconds_max);
+    match failover::estimate(cluster, unit, record) {
+        Ok(LostWrites { seconds, .. }) if accepted < Some(seconds) => format!(
             ". To keep its name, and lose any writes of the last {seconds} s, give --accept-loss {}m within two minutes{}",
             seconds.div_ceil(60) + 2,
-            match repeats_revert(cluster, record) {
-                true => ". It then goes back to the snapshot of its last revert",
+            match standby.is_some_and(|it| reverts::may_be_half_reverted(cluster, &it.location)) {
+                true => ". Its standby may lack the end of a revert, which keeps guests out",
                 false => "",
             }
         ),
-        Err(why) if is_asked => format!(". No loss can be accepted, because {why}"),
+        Err(why) if accepted.is_some() && standby.is_some() => {
+            format!(". No loss can be accepted, because {why}")
+        }
         _ => String::new(),
     }
 }
@@ -173,60 +215,130 @@ pub(crate) fn held_back_alert(cluster: &Cluster) -> Option<String> {
     ))
 }
 
-/// Says what the failover waits for, if none of its remaining groups can advance by itself.
+/// Says what the failover waits for, if none of its remaining groups can advance by itself, or if they are overdue.
 fn blockage(cluster: &Cluster, host: &HostName, entry: &FailoverEntry) -> Option<String> {
-    let why_blocked = |record: &DiskRecord| {
-        let owner = &record.owner.host;
-        match cluster.waiting(record) {
-            Some(waiting) => Some(explain_wait(record.name.as_str(), waiting)),
-            None if owner == host => None,
-            None if cluster.is_owner_lost(record) => Some(format!(
-                "{} is on {owner}, which does not serve it",
-                record.name
-            )),
-            None => hung_drive(cluster, &record.owner),
+    let soft = &cluster.fleet.failovers;
+    let lasted = (soft.has_seen(host, entry.id)).then(|| cluster.now - soft.seen_at(host));
+    let trouble = |record: &DiskRecord, at: &CopyLocation| {
+        // A copy tries again by itself, and many an error passes.
+        let fault = (cluster.copy_report(at).and_then(|it| it.fault()))
+            .filter(|(kind, _)| !kind.is_damage() && lasted > Some(UP_SECONDS));
+        let fault = fault.map(|(_, error)| {
+            format!(
+                "the copy of {} on {} has failed: {error}",
+                record.name, at.host
+            )
+        });
+        hung_drive(cluster, at).or(fault)
+    };
+    let why_blocked = |group: &FailoverGroup, record: &DiskRecord| {
+        let (disk, owner) = (&record.name, &record.owner.host);
+        let promotion = record.moving.as_ref().filter(|job| job.may_fail_over);
+        match (cluster.waiting(record), promotion) {
+            (Some(waiting), _) => Some(explain_wait(disk.as_str(), waiting)),
+            (None, Some(job)) => trouble(record, &job.to).filter(|_| lasted > Some(UP_SECONDS)),
+            _ if owner == host || !failover::is_awaited(cluster, group, record) => None,
+            _ if cluster.is_owner_lost(record) => {
+                Some(format!("{disk} is on {owner}, which does not serve it"))
+            }
+            _ => (reverts::why_stuck(cluster, record).map(|why| format!("{disk}: {why}")))
+                .or_else(|| trouble(record, &record.owner)),
         }
     };
-    let active = entry.groups.iter().filter(|group| group.is_active());
-    let reasons = active.map(|group| {
-        (cluster.catalog.records(&group.disks)).find_map(|record| why_blocked(record))
+    let what_is_awaited = |group: &FailoverGroup, record: &DiskRecord| {
+        let (disk, owner) = (&record.name, &record.owner.host);
+        match record.moving.as_ref().filter(|job| job.may_fail_over) {
+            Some(job) => Some(format!(
+                "the standby of {disk} on {} has not taken over yet",
+                job.to.host
+            )),
+            None if !failover::is_awaited(cluster, group, record) => None,
+            None if !cluster.is_serving(record) => {
+                Some(format!("{owner} does not serve {disk} yet"))
+            }
+            None if record.attachments.reverting().is_some() => {
+                Some(format!("{disk} is still being reverted"))
+            }
+            None => Some(format!(
+                "the copies of {disk} have not all stored the fence of its guest yet"
+            )),
+        }
+    };
+    let groups = entry
+        .groups
+        .iter()
+        .chain(taken_along(cluster, entry).map(|(_, it)| it));
+    let reasons = groups.filter(|group| group.is_active()).map(|group| {
+        let records = || cluster.catalog.records(&group.disks);
+        let overdue = || {
+            let awaited = records().find_map(|record| what_is_awaited(group, record));
+            awaited.unwrap_or_else(|| {
+                "the leader has not stored its next step, and its log may say why".to_owned()
+            })
+        };
+        (records().find_map(|record| why_blocked(group, record)))
+            .or_else(|| (lasted > Some(OVERDUE_SECONDS)).then(overdue))
     });
     let reasons: Vec<_> = reasons.collect::<Option<_>>()?;
     (reasons.into_iter().next()).filter(|_| entry.choosing_in.is_none())
 }
 
-/// Explains why each disk of `group` still depends on the failed host. A disk that is only attached
+/// Explains why each disk of the unit's first group still depends on that group's host. A disk that is only attached
 /// there is listed unless another disk of its VM is the obstacle.
-fn refusals(cluster: &Cluster, entry: &FailoverEntry, group: &Group) -> Vec<RefusedDisk> {
-    let host = group.host;
-    let obstacle =
-        |record: &DiskRecord| failover::obstacle(cluster, group, record, entry.is_automatic);
-    let culprit = group.disks.iter().find(|record| obstacle(record).is_some());
+fn refusals(
+    cluster: &Cluster,
+    unit: &Unit,
+    decision: &Decision,
+    entry: Option<&FailoverEntry>,
+) -> Vec<RefusedDisk> {
+    let Group { host, disks, .. } = &unit.groups[0];
+    let obstacle = |record: &DiskRecord| failover::obstacle(cluster, unit, record);
+    let why_not = |record: &DiskRecord| {
+        let why = explain_obstacle(cluster, unit, record, &obstacle(record)?);
+        Some(match unit.owns(record) {
+            true => why + &loss_advice(cluster, unit, record),
+            false => why,
+        })
+    };
+    let culprit = unit.members().find(|record| obstacle(record).is_some());
     let explain = |record: &DiskRecord| {
-        let disk = &record.name;
-        let stage = entry.group_of(record.id).map(|group| &group.stage);
+        let (disk, is_owned) = (&record.name, record.owner.host == **host);
+        // Another lost host lists its own disks.
+        let own = why_not(record).filter(|_| is_owned || !unit.owns(record));
+        let stage = entry
+            .and_then(|it| it.group_of(record.id))
+            .map(|group| &group.stage);
         let again = format!("Run `tidewater failover --host {host}` again");
-        let reason = match (obstacle(record), culprit) {
-            (Some(obstacle), _) if record.owner.host == *host => {
-                explain_obstacle(cluster, host, record, &obstacle)
-                    + &loss_advice(cluster, entry, record)
+        let reason = match (decision, own, culprit) {
+            (Decision::Refuse(Some(why)), ..) if is_owned || unit.owned().next().is_none() => {
+                format!("{why}. {again}")
             }
-            (Some(obstacle), _) => explain_obstacle(cluster, host, record, &obstacle),
-            (None, None) if record.owner.host != *host && record.attachments.on(host).is_some() => {
+            (_, Some(own), _) => own,
+            (_, None, None) if !is_owned && record.attachments.on(host).is_some() => {
                 format!("its guest on {host} has not been fenced. {again}")
             }
-            _ if record.owner.host != *host => return None,
-            (None, Some(culprit)) => format!(
-                "{}, which belongs to the same VM, cannot be failed over. Deal with that disk first. \
+            (_, None, Some(culprit))
+                if !is_owned && !disks.iter().any(|it| it.id == culprit.id) =>
+            {
+                format!(
+                    "{}, which belongs to the same VM, cannot be failed over",
+                    culprit.name
+                )
+            }
+            _ if !is_owned => return None,
+            (_, None, Some(culprit)) => format!(
+                "{}, which belongs to the same VM, cannot be failed over{}. Deal with that disk first. \
                  To promote this one alone, run `tidewater standby promote {disk}`{}",
                 culprit.name,
+                (why_not(culprit).filter(|_| culprit.owner.host != **host))
+                    .map_or(String::new(), |why| format!(" ({why})")),
                 if record.needs_common_point() {
                     ", which gives up the VM's common point"
                 } else {
                     ""
                 }
             ),
-            (None, None) => format!("it can be promoted now. {again}"),
+            (_, None, None) => format!("it can be promoted now. {again}"),
         };
         Some(match stage {
             Some(FailoverStage::Failed(why)) => format!("{why}; {reason}"),
@@ -237,20 +349,47 @@ fn refusals(cluster: &Cluster, entry: &FailoverEntry, group: &Group) -> Vec<Refu
         let (disk, reason) = (record.name.clone(), explain(record)?);
         Some(RefusedDisk { disk, reason })
     };
-    (group.disks.iter().filter_map(|record| refusal(record))).collect()
+    // A disk that depends on several of the order's hosts is listed once.
+    let is_listed = |record: &DiskRecord| {
+        record.owner.host == **host || !unit.lost.names(cluster, &record.owner.host)
+    };
+    (disks
+        .iter()
+        .filter(|it| is_listed(it))
+        .filter_map(|record| refusal(record)))
+    .collect()
 }
 
 /// The reason for a refusal, followed by the next step.
 fn explain_obstacle(
     cluster: &Cluster,
-    host: &HostName,
+    unit: &Unit,
     record: &DiskRecord,
     obstacle: &Obstacle,
 ) -> String {
-    let disk = &record.name;
-    let again = format!("run `tidewater failover --host {host}` again");
+    let (disk, host) = (&record.name, &record.owner.host);
+    let again = format!(
+        "run `tidewater failover --host {}` again",
+        unit.groups[0].host
+    );
     let obstacle = match (obstacle, cluster.waiting(record)) {
         (Obstacle::Standby(obstacle), _) => obstacle,
+        (Obstacle::StandbyLost(standby), _) => {
+            return format!(
+                "its standby is on {standby}, which is being failed over too. Move it away with `tidewater evacuate`, or \
+                 fail over {host} alone"
+            );
+        }
+        (Obstacle::OwnerDown, _) => {
+            return format!(
+                "it is on {host}, which is down too. Bring that back and {again}, or run `tidewater failover --host {host}`"
+            );
+        }
+        (Obstacle::OwnerLost, _) => {
+            return format!(
+                "its copy on {host} is lost. Do as `tidewater alerts` says, or take it out of its VM, and {again}"
+            );
+        }
         (Obstacle::Waiting, waiting) => {
             let waiting = waiting.expect("the obstacle is the disk's wait");
             return format!("{}. After that, {again}", explain_wait("it", waiting));
@@ -268,13 +407,16 @@ fn explain_obstacle(
             );
         }
     };
-    let seen_at = cluster.fleet.failovers.seen_at(host);
-    let is_alive = cluster.is_serving(record) && cluster.has_reported_since(host, seen_at);
+    let is_alive =
+        cluster.is_serving(record) && cluster.has_reported_since(host, unit.lost.asked_at);
     let next_step = match obstacle {
         PromotionObstacle::Unsettled => format!("Wait for that, and {again}"),
         PromotionObstacle::StandbyDown(_) => format!("Bring either host back, and {again}"),
         _ if is_alive => {
             format!("{host} still serves it, so run `tidewater move start {disk}`")
+        }
+        PromotionObstacle::Patching(_) => {
+            format!("Wait until its rollout has it as done, and {again}")
         }
         PromotionObstacle::InDoubt(standby) => format!(
             "Bring {host} back, or accept that with `{}`",

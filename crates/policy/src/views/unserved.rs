@@ -9,9 +9,13 @@ use tidewater_cluster::fleet::UP_SECONDS;
 use tidewater_cluster::{Cluster, Flaw, flaws};
 use tidewater_ownership::{DiskId, DiskRecord, Epoch};
 
+use crate::reverts;
+
 /// Why nobody serves the disk, if nobody does.
 pub fn why_unserved(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
-    let flaw = flaw(cluster, record)?;
+    let Some(flaw) = flaw(cluster, record) else {
+        return reverts::why_stuck(cluster, record);
+    };
     Some(match cluster.waiting(record) {
         Some(waiting) => format!("it waits, because {}", waiting.reason),
         None => format!("its copy on {} {flaw}", record.owner.host),
@@ -37,8 +41,11 @@ pub fn unserved(cluster: &Cluster) -> BTreeSet<DiskId> {
         .index
         .ownerless
         .iter()
+        .chain(&catalog.index.reverting)
         .chain(fleet.roll_calls.open.keys());
     let suspects = on_hosts.chain(catalog.records(others));
-    let unserved = suspects.filter(|record| flaw(cluster, record).is_some());
+    let unserved = suspects.filter(|record| {
+        flaw(cluster, record).is_some() || reverts::why_stuck(cluster, record).is_some()
+    });
     unserved.map(|record| record.id).collect()
 }

@@ -6,8 +6,8 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use tidewater_api::units::parse_size;
 use tidewater_api::{
-    AddStandby, Client, CreateDisk, DiskFilter, ForceStart, ImportDisk, ProvisionDisk, RecoverDisk,
-    SetVm, VerifyOptions,
+    AddStandby, Client, ClientError, CreateDisk, DiskFilter, ForceStart, ImportDisk, ProvisionDisk,
+    RecoverDisk, SetVm, VerifyOptions,
 };
 use tidewater_ownership::{DiskName, HostName, Provisioning};
 
@@ -346,11 +346,18 @@ impl DiskCommand {
                 disk,
                 host,
                 own_point,
-            } => output.show(
-                &client
-                    .force_start_disk(&disk, &ForceStart { host, own_point })
-                    .await?,
-            ),
+            } => {
+                let started =
+                    (client.force_start_disk(&disk, &ForceStart { host, own_point })).await?;
+                output.show(&started)?;
+                match started.unserved.filter(|_| started.waiting.is_none()) {
+                    Some(why) => Err(ClientError::Unknown(format!(
+                        "{disk} has been started, but {why}"
+                    ))
+                    .into()),
+                    None => Ok(()),
+                }
+            }
             Self::RestoreName { disk } => output.show(&client.restore_disk_name(&disk).await?),
             Self::DiscardCopy {
                 disk,

@@ -1,4 +1,4 @@
-//! The `failover` command. A rack's failover is one for each of its hosts, all at once.
+//! The `failover` command. A rack's failover is one order, and is followed on each of its hosts.
 
 use std::time::Duration;
 
@@ -6,9 +6,7 @@ use anyhow::ensure;
 use clap::{ArgGroup, Args};
 use futures_util::future::join_all;
 use tidewater_api::units::parse_duration;
-use tidewater_api::{
-    AcceptLoss, Client, ClientError, Failover, FailoverQuery, FailoverState, HostFilter,
-};
+use tidewater_api::{AcceptLoss, Client, ClientError, Failover, FailoverQuery, FailoverState};
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep};
 
@@ -50,20 +48,17 @@ pub(crate) struct FailOver {
 
 impl FailOver {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
-        let hosts = self.hosts(client).await?;
-        let ordered = join_all(hosts.iter().map(|host| self.order(client, host))).await;
-        let is_begun = !self.dry_run && ordered.iter().any(Result::is_ok);
-        let ordered = Result::from_iter(ordered).map_err(|error| match is_begun {
-            true => ClientError::Unknown(format!(
-                "only some of the hosts are being failed over: {error}"
-            )),
-            false => error,
-        })?;
+        let ordered = self.order(client).await?;
         let all = RackFailover::of(self.follow(client, ordered).await?);
         let what = match &self.rack {
             Some(rack) => output.show(&all).map(|()| format!("rack {rack}"))?,
-            None => output.show(&all.hosts[0]).map(|()| hosts[0].to_string())?,
+            None => (output.show(&all.hosts[0])).map(|()| all.hosts[0].host.to_string())?,
         };
+        if let Some(why) = all.hosts.iter().find_map(|it| it.blocked.as_ref()) {
+            ensure!(!self.dry_run, "the failover would not end by itself. {why}");
+            let why = format!("the failover goes on as soon as it can, but {why}");
+            return Err(ClientError::Unknown(why).into());
+        }
         let (count, promoted, fenced) = (all.refused.len(), all.promoted.len(), all.fenced.len());
         ensure!(
             count == 0 || !self.dry_run,
@@ -82,32 +77,26 @@ impl FailOver {
         Ok(())
     }
 
-    async fn hosts(&self, client: &Client) -> Result<Vec<HostName>, ClientError> {
-        if let Some(host) = &self.host {
-            return Ok(vec![host.clone()]);
-        }
-        let filter = HostFilter {
-            rack: self.rack.clone(),
-        };
-        Ok(Vec::from_iter(
-            client.hosts(&filter).await?.into_iter().map(|it| it.name),
-        ))
-    }
-
-    async fn order(&self, client: &Client, host: &HostName) -> Result<Failover, ClientError> {
+    async fn order(&self, client: &Client) -> Result<Vec<Failover>, ClientError> {
         // Rounded down, so that no more is lost than was accepted.
-        match self.accept_loss.map(|time| time.as_secs()) {
-            loss_seconds if self.dry_run => {
-                client
-                    .plan_failover(host, &FailoverQuery { loss_seconds })
-                    .await
-            }
-            Some(loss_seconds) => client.accept_loss(host, &AcceptLoss { loss_seconds }).await,
-            None => client.start_failover(host).await,
-        }
+        let loss_seconds = self.accept_loss.map(|time| time.as_secs());
+        let query = FailoverQuery { loss_seconds };
+        let loss = loss_seconds.map(|loss_seconds| AcceptLoss { loss_seconds });
+        let Some(host) = &self.host else {
+            let rack = self.rack.as_ref().expect("one of the two is required");
+            return match self.dry_run {
+                true => client.plan_rack_failover(rack, &query).await,
+                false => client.start_rack_failover(rack, loss).await,
+            };
+        };
+        Ok(vec![match loss {
+            _ if self.dry_run => client.plan_failover(host, &query).await?,
+            Some(loss) => client.accept_loss(host, &loss).await?,
+            None => client.start_failover(host).await?,
+        }])
     }
 
-    /// Polls the failovers until they have got as far as the operator wants to wait.
+    /// Polls the failovers until they have got as far as the operator wants to wait, or until all the others are blocked.
     async fn follow(
         &self,
         client: &Client,
@@ -122,16 +111,12 @@ impl FailOver {
         while all.iter().any(is_awaited) {
             // One host's failover may wait for a disk that another's brings back. The answers are not of one instant, so only
             // a second round shows that none of them can advance.
-            let reasons = all
-                .iter()
-                .filter(|it| is_awaited(it))
-                .map(|it| it.blocked.as_ref());
-            let reasons: Option<Vec<_>> = reasons.collect();
-            if let Some(reasons) = reasons.as_ref().filter(|_| was_blocked) {
-                let why = format!("the failover goes on as soon as it can, but {}", reasons[0]);
-                return Err(ClientError::Unknown(why));
+            let is_blocked =
+                (all.iter().filter(|it| is_awaited(it))).all(|it| it.blocked.is_some());
+            if is_blocked && was_blocked {
+                break;
             }
-            was_blocked = reasons.is_some() || all.len() == 1;
+            was_blocked = is_blocked || all.len() == 1;
             sleep(POLL_INTERVAL).await;
             match Result::from_iter(join_all(all.iter().map(|it| client.failover(&it.host))).await)
             {

@@ -54,7 +54,6 @@ impl ForPeople for Failover {
             disk,
             loss_seconds,
             point_taken_at,
-            repeats_revert,
         } in &self.losses
         {
             let point = point_taken_at.map(|at| format!(", which are those after {}", moment(at)));
@@ -62,12 +61,6 @@ impl ForPeople for Failover {
                 "{disk} {lost} the writes of up to {loss_seconds} s{}.",
                 point.unwrap_or_default()
             ));
-            let revert = || {
-                format!(
-                    "{disk} lacks the end of a revert, and goes back to that snapshot before a guest can start."
-                )
-            };
-            lines.extend(repeats_revert.then(revert));
         }
         if !self.fenced.is_empty() {
             lines.push(format!("{fenced} on {host}: {}.", joined(&self.fenced)));

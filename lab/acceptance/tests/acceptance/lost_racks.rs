@@ -225,7 +225,10 @@ fn staged_bytes(host: &Node) -> Result<u64> {
     for path in host.data_files()?.into_iter().filter(is_log) {
         // A new stream replaces these files.
         let log = fs::read(host.data_dir().join(path)).unwrap_or_default();
-        blocks += log.chunks_exact(4096).filter(|it| **it != [0; 4096]).count() as u64;
+        blocks += log
+            .chunks_exact(4096)
+            .filter(|it| **it != [0; 4096])
+            .count() as u64;
     }
     Ok(4096 * blocks)
 }

@@ -154,7 +154,7 @@ impl CopyTask {
     }
 
     /// Runs `work` on another thread until it succeeds, or until the copy is stopped.
-    async fn retry_until_done(
+    pub(super) async fn retry_until_done(
         &mut self,
         what: &'static str,
         work: impl Fn(&Volume) -> io::Result<()> + Clone + Send + 'static,

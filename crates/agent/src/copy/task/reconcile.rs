@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ownership::{DiskRecord, Epoch, Event, Role};
-use tidewater_volume::unblock;
+use tidewater_volume::{Volume, unblock};
 
 use super::CopyTask;
 use crate::copy::{interrupted, verify};
@@ -27,6 +27,9 @@ impl CopyTask {
             && !Box::pin(interrupted::take_back(&self.copy, record)).await
         {
             return;
+        }
+        if is_named_owner && Box::pin(self.has_lost_approved_point(record)).await {
+            self.raise(Event::RolledBack).await;
         }
         if self.must_grow(record) {
             self.grow(record.size_bytes).await;
@@ -57,6 +60,19 @@ impl CopyTask {
             verify::store_differences(&self.copy).await;
             self.reconcile_outgoing_move(record).await;
         }
+    }
+
+    /// Whether this is a replica that has been given the disk at a position which it turns out not to have. It applies its log to
+    /// find that out, because damage there leaves an image that matches no moment of the disk.
+    async fn has_lost_approved_point(&mut self, record: &DiskRecord) -> bool {
+        if record.approved.is_none() || !self.machine.ownership().is_idle_replica() {
+            return false;
+        }
+        self.inbound.end().await;
+        let apply = |volume: &Volume| volume.replica().reset_to_last_point();
+        self.retry_until_done("apply its log", apply).await;
+        let volume = &self.copy.volume;
+        volume.replica().point().is_none() && volume.durable_position() < record.reached
     }
 
     fn must_grow(&self, record: &DiskRecord) -> bool {

@@ -4,12 +4,9 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use tidewater_api::{Disk, ForceStart};
-use tidewater_cluster::store::{RegistryUpdate, Versioned};
-use tidewater_cluster::{ApiError, ApiResult, Cluster};
-use tidewater_ownership::{DiskName, DiskRecord, HostName};
-use tidewater_policy::facts::units;
-use tidewater_policy::roll_call::{self, Absentees};
-use tidewater_policy::{disks, views};
+use tidewater_cluster::{ApiError, Cluster};
+use tidewater_ownership::DiskName;
+use tidewater_policy::{failover, views};
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
@@ -39,18 +36,8 @@ async fn force_start_disk(
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         let host = request.host.as_ref().unwrap_or(&record.owner.host);
-        let update = forced_start(cluster, record, host)?;
-        match disks::why_start_tears(cluster, record, host).filter(|_| !request.own_point) {
-            Some(why) => {
-                let recovery = units::vm_recovery_command(cluster, record);
-                let recovery = recovery.map(|it| format!("`{it}` makes new disks from one instant. "));
-                Err(ApiError::conflict(format!(
-                    "cannot force {disk} to start: {why}. {}To start it all the same, add --own-point",
-                    recovery.unwrap_or_default()
-                )))
-            }
-            None => Ok((update, ())),
-        }
+        let update = failover::force_start(cluster, record, host, request.own_point)?;
+        Ok((update, ()))
     });
     decision.await?;
     let is_serving = |cluster: &Cluster| {
@@ -66,40 +53,4 @@ async fn force_start_disk(
         .read_current(|cluster| Ok(views::disk(cluster, cluster.record(&disk)?)))
         .await
         .map(Json)
-}
-
-/// Decides the update that makes the copy on `host` the owner of a waiting disk.
-fn forced_start(
-    cluster: &Cluster,
-    record: &Versioned<DiskRecord>,
-    host: &HostName,
-) -> ApiResult<RegistryUpdate> {
-    let disk = &record.name;
-    let refuse = |why: &str| ApiError::conflict(format!("cannot force {disk} to start: {why}"));
-    let open = cluster.fleet.roll_calls.open.get(&record.id);
-    let Some(open) = open.filter(|open| open.waiting.is_some()) else {
-        return Err(refuse(
-            "it is not waiting. `tidewater alerts` says what else may be wrong",
-        ));
-    };
-    if open.question.record != record.version {
-        return Err(ApiError::unavailable(format!("{disk} has just changed")));
-    }
-    let absentees = Absentees::of(cluster);
-    let note = format!("an operator has started {disk} from the copy on {host}");
-    let update = roll_call::hold(cluster, record, &absentees, open.since, |call| {
-        let mut candidates = record.candidates(call).into_iter();
-        let chosen = candidates.find(|answer| answer.location.host == *host && cluster.is_up(host));
-        let next = record.force_start(chosen?, call);
-        let update = cluster.new_update().note(note);
-        Some(roll_call::store_settlement(
-            cluster, update, record, next, call,
-        ))
-    });
-    update.ok_or_else(|| {
-        refuse(&format!(
-            "{host} has offered no copy that can serve. `tidewater disk show {disk}` lists the \
-             candidates for --use"
-        ))
-    })
 }

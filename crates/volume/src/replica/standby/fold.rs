@@ -9,6 +9,7 @@ use super::{Folder, Inner, Replica, StagingArea};
 use crate::crash;
 use crate::history::{FrozenView, Opener, Terms};
 use crate::replica::log::{Segment, StandbyLog, Summed};
+use crate::state::RecoveryPoint;
 use crate::units::{BlockRange, ByteRange, overlap};
 
 impl Replica {
@@ -72,6 +73,25 @@ impl Replica {
     /// once more old data would have to be kept for it than its `terms` allow.
     pub fn open_frozen_view(&self, terms: impl Into<Terms>) -> io::Result<Option<Arc<FrozenView>>> {
         let folder = &mut *self.folder.lock();
+        let point = self.fold_beside_stream(folder)?;
+        let Some(point) = point.filter(|_| !folder.is_given_up) else {
+            return Ok(None);
+        };
+        FrozenView::open(&self.image, Opener::Replica, point, terms.into()).map(Some)
+    }
+
+    /// Makes the image equal to the newest recovery point, which shows that the log can be read and has found room. Any
+    /// stream can go on meanwhile. It blocks.
+    pub fn apply_log(&self) -> io::Result<()> {
+        let folder = &mut *self.folder.lock();
+        match folder.is_given_up {
+            true => Ok(()),
+            false => self.fold_beside_stream(folder).map(drop),
+        }
+    }
+
+    /// Returns the point that the image then equals.
+    fn fold_beside_stream(&self, folder: &mut Folder) -> io::Result<Option<RecoveryPoint>> {
         let mut inner = self.inner.lock();
         self.prepare_for_reader(folder, &mut inner)?;
         let unfolded = self
@@ -82,10 +102,7 @@ impl Replica {
         drop(inner);
         self.fold_up_to(folder, unfolded)
             .inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))?;
-        let Some(point) = point.filter(|_| !folder.is_given_up) else {
-            return Ok(None);
-        };
-        FrozenView::open(&self.image, Opener::Replica, point, terms.into()).map(Some)
+        Ok(point)
     }
 
     /// Reads the files again if an error has left them unknown, on behalf of anyone but the stream.

@@ -12,7 +12,7 @@ use tidewater_rig::{Cluster, TIMEOUT, wait_for, wait_until};
 use super::snapshots::{Known, snapshots};
 use super::vms::create_vm;
 use super::{Export, KnownDisk, SIZE_BYTES, index};
-use crate::harness::{ClusterExt, MIB, with_cluster};
+use crate::harness::{ClusterExt, MIB, finish, with_cluster};
 
 impl KnownDisk<'_> {
     fn revert(&self, (name, content): &Known) -> Result<()> {
@@ -224,25 +224,64 @@ fn strand_standby(disk: &KnownDisk, meanwhile: impl FnOnce() -> Result<()>) -> R
     birch.start()
 }
 
+/// Runs `line`, which must give the disk to birch, exit 3, and keep guests out until an operator has chosen.
+fn start_halted(disk: &KnownDisk, line: &str) -> Result<()> {
+    let (cluster, advice) = (disk.cluster, "tidewater snapshot revert db --abandon");
+    wait_until("the start", TIMEOUT, || {
+        let output = cluster.begin(line)?.wait_with_output()?;
+        ensure!(!output.status.success(), "it has exited 0");
+        Ok(output.status.code() == Some(3)
+            && String::from_utf8_lossy(&output.stderr).contains(advice))
+    })?;
+    ensure!(cluster.cli().disk("db")?.owner == "birch");
+    ensure!(cluster.operate("disk list --unserved")?[0]["name"] == "db");
+    ensure!(
+        cluster
+            .refusal("disk attach db --host birch --force")?
+            .contains("half reverted")
+    );
+    wait_until("the alert", TIMEOUT, || {
+        Ok((cluster.cli().alerts()?.iter()).any(|it| it.message.contains(advice)))
+    })
+}
+
 #[test]
-fn a_standby_with_half_of_a_revert_does_it_again_although_the_snapshot_has_been_deleted()
--> Result<()> {
+fn a_standby_with_half_of_a_revert_keeps_guests_out_until_it_is_reverted_again() -> Result<()> {
     with_cluster(|cluster| {
         let disk = KnownDisk::create(cluster, "db", "")?;
         disk.protect("--to birch")?;
-        strand_standby(&disk, || disk.delete_snapshot("day-0"))?;
+        strand_standby(&disk, || Ok(()))?;
         let copy = wait_for("a recovery", TIMEOUT, || {
             cluster.operate("disk recover db --as copy")
         })?;
         ensure!(copy["recovered_from"]["is_unfinished"] == true);
-        let plan = wait_for("the dry run", TIMEOUT, || {
-            cluster.operate("failover --host ash --accept-loss 1h --dry-run")
+        wait_until("the dry run's warning", TIMEOUT, || {
+            let (code, plan) =
+                finish(cluster.begin("failover --host ash --accept-loss 1h --dry-run")?)?;
+            ensure!(code == Some(1), "{plan}");
+            Ok(plan["blocked"].to_string().contains("--abandon"))
         })?;
-        ensure!(plan["losses"][0]["repeats_revert"] == true, "{plan}");
-        wait_for("the failover", TIMEOUT, || {
-            cluster.operate("failover --host ash --accept-loss 1h")
+        start_halted(&disk, "failover --host ash --accept-loss 1h")?;
+        wait_for("the revert", TIMEOUT, || {
+            cluster.operate("snapshot revert db --name day-0")
         })?;
         ensure_first_read(&disk, "birch")
+    })
+}
+
+#[test]
+fn a_standby_with_half_of_a_revert_to_a_deleted_snapshot_can_be_taken_as_it_is() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        disk.protect("--to birch")?;
+        strand_standby(&disk, || disk.delete_snapshot("day-0"))?;
+        let read_all = |uri: &str| Connection::open(uri)?.read(0, u32::try_from(SIZE_BYTES)?);
+        let birch = cluster.node("birch");
+        let held = wait_for("the standby", TIMEOUT, || read_all(&birch.copy_uri("db")))?;
+        start_halted(&disk, "failover --host ash --accept-loss 1h")?;
+        cluster.operate("snapshot revert db --abandon")?;
+        ensure!(wait_for("a read", TIMEOUT, || read_all(&birch.follow_uri("db")))? == held);
+        Ok(())
     })
 }
 

@@ -88,6 +88,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         is_retiring: false,
         is_on_probation: false,
         is_owner_silent: false,
+        apply_error: None,
         fault_kind: None,
         unreadable_blocks: Vec::new(),
         uncompared: Vec::new(),
