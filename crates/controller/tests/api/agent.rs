@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_api::agent::*;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{
     Change, CopyId, DiskRecord, DurableEpochs, Epoch, HostName, Mode, MoveStats, Position,
-    ReplicaNotes, Role, Sequence, Snapshot, SnapshotReport, Validity,
+    ReplicaNotes, RevertChange, RevertStage, Role, Sequence, Snapshot, SnapshotReport, Validity,
 };
 use tokio::task::JoinSet;
 
@@ -46,6 +47,10 @@ pub(crate) struct State {
     pub snapshots: BTreeMap<CopyId, Vec<Snapshot>>,
     /// Whether its replicas are sent no snapshots.
     pub misses_snapshots: bool,
+    /// Whether it makes sockets, stores attachments, fences the owner for a promotion, and sends its swaps all at once.
+    pub follows_attachments: bool,
+    /// Whether its owners say at once that they have carried a revert out.
+    pub ends_reverts: bool,
 }
 
 pub(crate) struct Agent {
@@ -171,11 +176,18 @@ async fn follow_orders(name: HostName, state: Arc<Mutex<State>>, client: Client)
 async fn act(name: HostName, state: Arc<Mutex<State>>, client: Client) {
     loop {
         let swaps = state.lock().swaps(&name);
-        for request in swaps {
+        let swap = async |request| {
             if let Ok(answer) = client.compare_and_swap(&name, &request).await {
                 state.lock().conclude(&answer);
             }
-        }
+        };
+        // The standbys of a VM wait for each other.
+        let at_once = if state.lock().follows_attachments {
+            usize::MAX
+        } else {
+            1
+        };
+        stream::iter(swaps).for_each_concurrent(at_once, swap).await;
         tokio::time::sleep(TICK / 5).await;
     }
 }
@@ -280,6 +292,14 @@ impl State {
                 copy.examined_for =
                     (orders.examinations.get(&copy.copy).copied()).or(copy.examined_for);
                 follow_record(copy, record, role);
+                if self.follows_attachments {
+                    copy.attachments = record.attachments.clone();
+                    if (record.moving.as_ref())
+                        .is_some_and(|it| it.may_fail_over && it.to == *location)
+                    {
+                        copy.epochs.fence = record.epoch.next();
+                    }
+                }
                 let stored = self.snapshots.entry(copy.copy).or_default();
                 let is_ordered = |it: &&Snapshot| {
                     match role {
@@ -388,11 +408,20 @@ impl State {
                     .standby
                     .as_ref()
                     .is_some_and(|standby| standby.in_sync_from.is_some());
+                let revert = (record.attachments.revert())
+                    .filter(|it| self.ends_reverts && it.stage == RevertStage::Begun);
                 changes.push(match (role, job, unlisted) {
                     (Role::Discarded, ..) => Change::Release { copy },
                     _ if self.declines => continue,
                     (Role::Owner, ..) if !is_approved => continue,
                     (Role::Owner, ..) if must_claim => claim(record),
+                    (Role::Owner, ..) if let Some(revert) = revert => {
+                        Change::Revert(RevertChange::End {
+                            copy,
+                            count: revert.count,
+                            position: start_of(from),
+                        })
+                    }
                     (Role::Owner, _, Some(standby)) => {
                         let from = Position {
                             epoch: from,
@@ -571,6 +600,17 @@ impl State {
                 .map(|(id, task)| (*id, Ok(self.result_of(task))))
                 .collect(),
         };
+        for record in self
+            .orders
+            .records
+            .iter()
+            .filter(|_| self.follows_attachments)
+        {
+            if let Some(attachment) = record.attachments.on(name) {
+                (report.sockets).insert(record.name.clone(), Ok("/socket".into()));
+                (report.attachments).insert(record.name.clone(), attachment.number);
+            }
+        }
         self.script.iter().for_each(|script| script(&mut report));
         report
     }

@@ -48,6 +48,7 @@ mod handovers;
 mod hostile;
 mod intents;
 mod late_faults;
+mod lost_hosts;
 mod lost_owners;
 mod monitoring;
 mod moves;

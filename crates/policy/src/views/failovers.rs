@@ -236,7 +236,8 @@ fn blockage(cluster: &Cluster, host: &HostName, entry: &FailoverEntry) -> Option
         let promotion = record.moving.as_ref().filter(|job| job.may_fail_over);
         match (cluster.waiting(record), promotion) {
             (Some(waiting), _) => Some(explain_wait(disk.as_str(), waiting)),
-            (None, Some(job)) => trouble(record, &job.to).filter(|_| lasted > Some(UP_SECONDS)),
+            // A promotion that stalls is given up, with its reason.
+            (None, Some(_)) => None,
             _ if owner == host || !failover::is_awaited(cluster, group, record) => None,
             _ if cluster.is_owner_lost(record) => {
                 Some(format!("{disk} is on {owner}, which does not serve it"))

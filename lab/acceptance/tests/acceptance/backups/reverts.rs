@@ -231,7 +231,7 @@ fn start_halted(disk: &KnownDisk, line: &str) -> Result<()> {
         let output = cluster.begin(line)?.wait_with_output()?;
         ensure!(!output.status.success(), "it has exited 0");
         Ok(output.status.code() == Some(3)
-            && String::from_utf8_lossy(&output.stderr).contains(advice))
+            && String::from_utf8_lossy(&output.stdout).contains(advice))
     })?;
     ensure!(cluster.cli().disk("db")?.owner == "birch");
     ensure!(cluster.operate("disk list --unserved")?[0]["name"] == "db");
