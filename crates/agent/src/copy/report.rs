@@ -72,6 +72,9 @@ impl LocalCopy {
             .point()
             .filter(|_| epochs.won == Epoch::UNINITIALIZED);
         let attachments = volume.gate().enforced_attachments();
+        // Each borrow of `received` must end before the next, or a stream's update between them would wait for ever.
+        let bytes_received = point.map_or(self.received.borrow().bytes, |_| 0);
+        let is_owner_silent = self.is_owner_silent();
         report.copies.push(CopyReport {
             disk: identity.disk,
             name: identity.name.clone(),
@@ -91,7 +94,7 @@ impl LocalCopy {
             write_bytes_per_second,
             writes_per_second: meters.writes.rate(activity.writes, now),
             flushes_per_second: meters.flushes.rate(activity.flushes, now),
-            bytes_received: point.map_or(self.received.borrow().bytes, |_| 0),
+            bytes_received,
             point_taken_at: point.map(|point| point.taken_at),
             common_point_taken_at: self.common_point_taken_at(),
             awaited_standby: status.awaited_standby,
@@ -110,7 +113,7 @@ impl LocalCopy {
                 && volume.replica().may_be_incomplete(),
             is_retiring: status.is_retiring,
             is_on_probation: self.probation.get().is_some(),
-            is_owner_silent: self.is_owner_silent(),
+            is_owner_silent,
             apply_error: self.apply_error(),
             was_retired_whole: volume.was_retired_whole(),
             forgoes_blocks: volume.image().forgoes_blocks(),

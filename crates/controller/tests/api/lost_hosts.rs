@@ -89,11 +89,15 @@ impl Told {
 async fn fail_over(cluster: &Cluster, what: &str, loss_seconds: Option<u64>) -> Told {
     let (client, query) = (&cluster.client, FailoverQuery { loss_seconds });
     let loss = loss_seconds.map(|loss_seconds| AcceptLoss { loss_seconds });
-    let attached = disks(cluster)
-        .await
-        .into_iter()
-        .filter(|it| it.writer.is_some());
-    let attached = BTreeSet::from_iter(attached.map(|it| it.name));
+    let before = disks(cluster).await;
+    let was = |disk: &DiskName, is_so: &dyn Fn(&Disk) -> bool| {
+        before.iter().any(|it| it.name == *disk && is_so(it))
+    };
+    let hosts = cluster.client.hosts(&HostFilter::default()).await.unwrap();
+    let is_lost = |disk: &Disk| {
+        disk.owner.as_str().starts_with(what)
+            || hosts.iter().any(|it| it.name == disk.owner && !it.up)
+    };
     let (planned, ordered) = if cluster.agents.contains_key(what) {
         let host = &name(what);
         let planned = client.plan_failover(host, &query).await.unwrap();
@@ -113,8 +117,11 @@ async fn fail_over(cluster: &Cluster, what: &str, loss_seconds: Option<u64>) -> 
     let look = async || {
         let all = join_all(ordered.iter().map(|it| client.failover(&it.host))).await;
         let mut all = Result::<Vec<_>, _>::from_iter(all).ok()?;
-        // An earlier order's fences are listed too, for as long as their disks are awaited.
-        (all.iter_mut()).for_each(|it| it.fenced.retain(|disk| attached.contains(disk)));
+        // What an earlier order has done is listed too, for as long as that awaits some disk.
+        for failover in &mut all {
+            (failover.fenced).retain(|disk| was(disk, &|it| it.writer.is_some()));
+            failover.promoted.retain(|disk| was(disk, &is_lost));
+        }
         let is_at_rest = |it: &Failover| it.state == FailoverState::Ended || it.blocked.is_some();
         all.iter().all(is_at_rest).then_some(all)
     };
