@@ -133,6 +133,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [lost-blocks](lost-blocks.md) | a lost sector travels as a mark in the image |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |
+| [one-decision](one-decision.md) | a failover covers a whole VM on all the lost hosts, and a standby applies its log before it is started |
 | [host-failover](host-failover.md) | a stored order; a VM's promotions are held until all its standbys have fenced; when automatic failover holds back |
 | [mending-and-scrubbing](mending-and-scrubbing.md) | a lost standby is replaced before it is retired; scrubs run in slices; what a repair keeps |
 | [verification](verification.md) | `disk verify` holds no lock, and repairs only on request; a guest's wait for a sync standby is bounded |
@@ -143,7 +144,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [snapshot schedules](snapshot-schedules.md) | retention counts newer snapshots and not only time; a standby takes its own, and no other copy is sent them |
 | [snapshot times](snapshot-times.md) | old blocks are saved while the image takes the batch before; what a snapshot costs a guest and a move |
 | [snapshot transfer](snapshot-transfer.md) | a replica gets a snapshot as its difference from an instant that it has |
-| [reverts](reverts.md) | a revert waits for no standby, and one that is started from before its end does it again |
+| [reverts](reverts.md) | a revert waits for no standby, and a disk that is started from before its end waits for an operator |
 | [snapshots](snapshots.md) | a copy releases a snapshot only on the record's word, and the reports say who holds it |
 | [history](history.md) | one chain of appended layers keeps the instants of backups and common points, and only its newest is written |
 

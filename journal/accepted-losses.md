@@ -8,7 +8,7 @@ A rack took a failover and a removal for each host. A disk with an asynchronous 
 
 ## What was chosen
 
-**A rack's failover is one order for each host, sent at once by the command.** One stored order for a rack would need its own stages, and a large rack's entries do not fit one transaction. A guest on one dead host whose disk is on another makes its
+**A rack's failover was one order for each host, sent at once by the command,** until that [tore VMs](one-decision.md). One stored order for a rack would need its own stages, and a large rack's entries do not fit one transaction. A guest on one dead host whose disk is on another makes its
 host's failover look blocked for a moment, so the command gives up only if all are blocked in two rounds.
 
 **An accepted loss is a forced start.** The other way was to let an asynchronous standby run the protocol of a sync one. Its fence would stop nothing there, because the owner does not wait for it, and the record would claim that no write was lost.

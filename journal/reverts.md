@@ -15,7 +15,7 @@ Any copy can be stopped in such a state and be started later, perhaps after the 
 | Wait only for standbys that may have a point from the middle | A standby that dies halfway still locks guests out. |
 | Hold the streams during a revert, so that each catch-up is one step | A sync standby that is dropped halfway has such a point all the same. |
 | Retire a standby that is behind at the end | It gives up the only other copy, just after its owner has rewritten the disk. |
-| **Store the last position. A copy that is started from below it does the revert again** | Chosen. Such a copy has no guest's write from after the revert, so that loses nothing more. |
+| **Store the last position. A copy that is started from below it does the revert again** | Chosen at first, in the belief that such a copy has no guest's write from after the revert. [That was wrong](#torn-disks). |
 
 The first build also listed the revert in place of the disk's attachments, under one of their numbers. `attach --force` on a provisional record could issue that number again, and the merge then dropped both.
 The latest revert is now a field beside the attachments, which merges by taking the later, and the holder stays visible to failovers and to libvirt. Files encode that list by position, so the field is stored as a last entry.
@@ -30,6 +30,20 @@ The leader begins all of a VM's disks in one transaction. When each owner began 
 1. A call-off that only the standby had stored outranked the beginning that a second restore brought back. So each roll call renews the revert's generation.
 2. A new owner wrote under a beginning that it had stored, while the record had gone back to the order. So the gate holds the revert's own writes until it enforces all that it knows.
 3. Renewing only unfinished reverts let a standby's stale beginning outrank the end, and it then undid a guest's later writes. So ended ones are renewed too.
+
+## Torn disks
+
+A position is a lower bound, so a copy below the revert's end may have days of later writes, and [repeating the revert lost them](bugs/forced-start-repeats-an-old-revert.md). The model had passed, because its standby always knew its position.
+
+| option | verdict |
+| --- | --- |
+| Repeat it only if the copy has not stored that it is over | A standby is told that before it has the writes, so it could then serve half a revert. |
+| Have a former owner keep its position | Files that were copied, and any later cause, would still lower one. |
+| **Keep guests out, and ask the operator** | Chosen. |
+
+A new stage would have changed every copy's files, and so could not be used until an upgrade was finished. A torn disk is instead one whose last revert ends at a position that no copy reaches, and a halted revert is that one's own order, not begun.
+An agent of the last release keeps guests out of such a disk and writes nothing. A leader of that release would begin it, as it always did.
+The same mark lets an order that replaces a begun revert wait for its VM's other disks.
 
 ## Cost and remainder
 

@@ -1,4 +1,4 @@
-"""A VM runs on ash. Its disk `root` is there with a sync standby, and `logs` is on birch with an async one. Their rack loses power. `failover --host ash` promotes root,
+"""A VM runs on ash. Its disk `root` is on cedar, and `logs` is on birch with an async standby. The rack of ash and birch loses power. `failover --host ash` fences the guest,
 and exits 3 because nobody serves logs. Ash returns and birch does not. The operator recovers logs as logs2, takes the old disk out of the VM, keeps it in case
 birch is repaired, and boots the VM on ash again. logs2 moves to ash and gets a sync standby. Both of the VM's disks are now well.
 
@@ -13,10 +13,10 @@ ash, birch, cedar, *_ = fleet('ash:r1 birch:r1 cedar:r2' + ' h4 h5 h6 h7 h8' * i
 def fail_over(disk):
     answer = None if is_auto else ask('failover --host ash'); is_promoted = until(lambda: show(disk)['owner'] != 'ash', 40 if is_auto else 15, 0.5)
     say(answer, get('failovers/ash')); return is_promoted, answer
-make('root', ash, flags='--vm web'); make('logs', birch, flags='--vm web'); protect('root', cedar); protect('logs', cedar, '')
+make('root', cedar, flags='--vm web'); make('logs', birch, flags='--vm web'); protect('logs', cedar, '')
 for disk in 'root', 'logs': tw(f'disk attach {disk} --host ash')
-ash.power_off(); birch.power_off(); assert fail_over('root')[0]
-ash.power_on(); assert until(lambda: is_current('root'))
+ash.power_off(); birch.power_off(); fail_over('root'); assert until(lambda: show('root')['fenced'] == ['ash'], 40, 0.5) and get('failovers/ash')['state'] == 'promoting'
+ash.power_on(); assert until(lambda: any(it['name'] == 'ash' and it['up'] for it in tw('host list')))
 tw('disk recover logs --as logs2'); tw('disk set logs --no-vm'); tw('disk set logs2 --vm web')
 if 'control' in sys.argv: tw('disk delete logs --force')
 tw('move start logs2 --to ash --wait'); protect('logs2', cedar)

@@ -1,13 +1,16 @@
 //! `failover --rack`, its dry run, and losses that an operator accepts.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
-use tidewater_rig::{Builder, Cluster, Node, StandbyState, TIMEOUT, built_binary, wait_until};
+use tidewater_rig::{
+    Builder, Cluster, Node, StandbyState, TIMEOUT, built_binary, wait_for, wait_until,
+};
 
 use crate::harness::{ClusterExt, MIB, finish, hosts_in_memory, run_scenario};
 use crate::in_sync::{InSync, run_with_sync_standbys};
@@ -218,19 +221,85 @@ fn no_loss_is_accepted_while_the_owner_still_streams_to_its_standby() -> Result<
     })
 }
 
-/// How much the logs of the host's standbys hold, other than zeroes.
-fn staged_bytes(host: &Node) -> Result<u64> {
+#[test]
+fn a_loss_is_accepted_after_a_cold_start_and_a_waiver() -> Result<()> {
+    run_scenario(hosts_in_memory()?, |cluster| {
+        cluster.small_disk("db", "ash")?;
+        Connection::open(&cluster.node("ash").follow_uri("db"))?.write(0, &[7; 512])?;
+        cluster.operate("standby add db --to cedar")?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        // The standby's host keeps the lag for the next leader, and is told of it in the answers to its reports.
+        cluster.node("ash").kill();
+        await_alert(cluster, "host_down", "ash")?;
+        cluster.node("controller-0").restart()?;
+
+        wait_for("the waiver", TIMEOUT, || cluster.operate("host waive ash"))?;
+        cluster.operate("failover --host ash --accept-loss 1h")?;
+        let disk = Connection::open(&cluster.node("cedar").follow_uri("db"))?;
+        ensure!(disk.read(0, 512)? == [7; 512][..]);
+        Ok(())
+    })
+}
+
+/// The logs of the host's standbys, each with its content.
+fn logs(host: &Node) -> Result<Vec<(PathBuf, Vec<u8>)>> {
     let is_log = |path: &PathBuf| path.ends_with("standby.0") || path.ends_with("standby.1");
-    let mut blocks = 0;
-    for path in host.data_files()?.into_iter().filter(is_log) {
-        // A new stream replaces these files.
-        let log = fs::read(host.data_dir().join(path)).unwrap_or_default();
-        blocks += log
-            .chunks_exact(4096)
-            .filter(|it| **it != [0; 4096])
-            .count() as u64;
-    }
-    Ok(4096 * blocks)
+    let paths = (host.data_files()?.into_iter().filter(is_log)).map(|it| host.data_dir().join(it));
+    // A new stream replaces these files.
+    Ok(Vec::from_iter(
+        paths.filter_map(|it| Some((it.clone(), fs::read(it).ok()?))),
+    ))
+}
+
+/// How much those logs hold, other than zeroes.
+fn staged_bytes(host: &Node) -> Result<u64> {
+    let logs = logs(host)?;
+    let blocks = logs.iter().flat_map(|(_, log)| log.chunks_exact(4096));
+    Ok(4096 * blocks.filter(|it| **it != [0; 4096]).count() as u64)
+}
+
+#[test]
+fn a_standby_whose_log_is_damaged_is_not_started() -> Result<()> {
+    run_scenario(hosts_in_memory()?, |cluster| {
+        cluster.operate("disk create db --size 8M --host ash")?;
+        cluster.operate("standby add db --to cedar")?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        let (cedar, point) = (cluster.node("cedar"), "point-while-folding");
+        cedar.stall_at(point, 10 * TIMEOUT)?;
+        let guest = Connection::open(&cluster.node("ash").follow_uri("db"))?;
+        wait_until("the standby to stall", TIMEOUT, || {
+            guest.write(0, &[1; 4096])?;
+            Ok(!cedar.is_stall_pending(point))
+        })?;
+        // The log can make up for one bad block, and not for this many.
+        guest.write(MIB, &[2; 256 << 10])?;
+        let written_at = Instant::now();
+        wait_until("a point with that write", TIMEOUT, || {
+            let seconds = written_at.elapsed().as_secs_f64();
+            let lag = cluster.operate("disk show db")?["standby"]["lag_seconds"].as_f64();
+            Ok(lag.is_some_and(|it| it < seconds))
+        })?;
+        let (path, block) = wait_for("the write in the log", TIMEOUT, || {
+            let find = |(path, log): (PathBuf, Vec<u8>)| {
+                Some((path, log.chunks(4096).position(|it| *it == [2; 4096])?))
+            };
+            logs(cedar)?
+                .into_iter()
+                .find_map(find)
+                .context("it is not there")
+        })?;
+        cluster.node("ash").kill();
+        let log = fs::OpenOptions::new().write(true).open(path)?;
+        log.write_all_at(&[3; 128 << 10], 4096 * block as u64)?;
+        cedar.end_stall(point)?;
+
+        let (code, result) = finish(cluster.begin("failover --host ash --accept-loss 1h")?)?;
+        ensure!(
+            code == Some(1) && cluster.cli().disk("db")?.owner == "ash",
+            "{result}"
+        );
+        Ok(())
+    })
 }
 
 #[test]
