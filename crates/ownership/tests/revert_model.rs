@@ -2,7 +2,7 @@
 //!
 //! The disk has two blocks and an async standby, which may be cut off for any time. Its owner may lose unflushed writes, hand the
 //! disk over or die at any step, and the registry may be restored twice, to either of two backups. The standby may understate its position.
-//! An operator may replace the order once, and abandons a revert that is halted. A search has at most
+//! An operator may replace the order once, which counts as a fault, and abandons a revert that is halted. A search has at most
 //! two of these faults, or three if it has a planted flaw. `TIDEWATER_MODEL_DEPTH` lifts that limit.
 
 use stateright::{Checker, Model, Property};
@@ -277,7 +277,6 @@ impl Model for Disk {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         use Step::*;
         steps.extend([
-            Order,
             Learn,
             Enforce,
             Decide,
@@ -293,8 +292,11 @@ impl Model for Disk {
         let attached = issued.map(|it| Requester::Attached(AttachmentNumber(it)));
         steps.extend(attached.chain([Requester::Plain]).map(Use));
         let restores = state.record.generation;
-        let faults =
-            restores + u64::from(state.was_interrupted) + u64::from(state.standby.is_none());
+        let faults = restores
+            + u64::from(state.was_interrupted)
+            + u64::from(state.standby.is_none())
+            + u64::from(state.orders > 1);
+        steps.extend((state.orders == 0 || faults < self.faults_max).then_some(Order));
         if faults < self.faults_max {
             steps.extend([Crash, Move, FailOver(None), FailOverModestly]);
             for backup in (0..state.backups.len()).filter(|_| restores < 2) {
@@ -460,7 +462,7 @@ fn ensure_caught(flaw: Flaw, property: &'static str) {
     let until = stateright::HasDiscoveries::AnyOf([property].into());
     let checker = Disk {
         flaw: Some(flaw),
-        faults_max: 3,
+        faults_max: if flaw == Flaw::RepeatsUnasked { 1 } else { 3 },
     }
     .checker()
     .finish_when(until);

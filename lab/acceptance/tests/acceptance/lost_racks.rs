@@ -261,19 +261,22 @@ fn staged_bytes(host: &Node) -> Result<u64> {
 #[test]
 fn a_standby_whose_log_is_damaged_is_not_started() -> Result<()> {
     run_scenario(hosts_in_memory()?, |cluster| {
-        cluster.operate("disk create db --size 8M --host ash")?;
+        cluster.operate("disk create db --size 64M --host ash")?;
         cluster.operate("standby add db --to cedar")?;
         (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
         let (cedar, point) = (cluster.node("cedar"), "point-while-folding");
-        cedar.stall_at(point, 10 * TIMEOUT)?;
+        cedar.kill();
         let guest = Connection::open(&cluster.node("ash").follow_uri("db"))?;
+        // The start of a log is also kept in memory.
+        for piece in 0..48 {
+            guest.write(piece * MIB, &vec![1 + u8::from(piece == 40); 1 << 20])?;
+        }
+        let written_at = Instant::now();
+        cedar.stall_at(point, 10 * TIMEOUT)?;
+        cedar.start()?;
         wait_until("the standby to stall", TIMEOUT, || {
-            guest.write(0, &[1; 4096])?;
             Ok(!cedar.is_stall_pending(point))
         })?;
-        // The log can make up for one bad block, and not for this many.
-        guest.write(MIB, &[2; 256 << 10])?;
-        let written_at = Instant::now();
         wait_until("a point with that write", TIMEOUT, || {
             let seconds = written_at.elapsed().as_secs_f64();
             let lag = cluster.operate("disk show db")?["standby"]["lag_seconds"].as_f64();
@@ -290,6 +293,7 @@ fn a_standby_whose_log_is_damaged_is_not_started() -> Result<()> {
         })?;
         cluster.node("ash").kill();
         let log = fs::OpenOptions::new().write(true).open(path)?;
+        // The log can make up for one bad block, and not for this many.
         log.write_all_at(&[3; 128 << 10], 4096 * block as u64)?;
         cedar.end_stall(point)?;
 
