@@ -169,7 +169,10 @@ async fn generate_vm(cluster: &Cluster, vm: String, mut random: Rng) {
         }
         places.push((disk, owner, standby));
     }
-    for disk in names.iter().filter(|_| guest != home || vm.len() % 2 == 0) {
+    for disk in names
+        .iter()
+        .filter(|_| guest != home || vm.len().is_multiple_of(2))
+    {
         let (disk, guest) = (name(disk), name(guest));
         until(async || {
             (cluster
