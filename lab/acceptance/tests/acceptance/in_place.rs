@@ -11,7 +11,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::{
-    Builder, Cluster, FileSystem, PowerLoss, Role, Run, StandbyState, Store, TIMEOUT, built_binary,
+    Builder, Cluster, FileSystem, PowerLoss, Role, Run, StandbyState, TIMEOUT, built_binary,
     have_root, previous_binary, version_11_binary, wait_for, wait_until,
 };
 use tidewater_volume::storage::{LocalDirectory, Slot};
@@ -88,11 +88,18 @@ pub(crate) fn upgrade_all_but_ash(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-/// Finishes the upgrade to the last release while ash is down, and gives the controller this version.
-pub(crate) fn finish_without_ash(cluster: &Cluster) -> Result<()> {
+/// Finishes the upgrade to the last release while ash is down.
+fn leave_ash_behind(cluster: &Cluster) -> Result<()> {
     wait_for("ash to be left behind", TIMEOUT, || {
-        cluster.operate("upgrade finish --skip-down-hosts")
-    })?;
+        cluster
+            .operate("upgrade finish --skip-down-hosts")
+            .map(drop)
+    })
+}
+
+/// Does the same, and gives the controller this version.
+pub(crate) fn finish_without_ash(cluster: &Cluster) -> Result<()> {
+    leave_ash_behind(cluster)?;
     let controller = cluster.node("controller-0");
     ensure!(controller.stop()?.success());
     controller.install(&built_binary()?);
@@ -273,15 +280,21 @@ fn a_file_waits_until_a_tenth_of_the_drive_stays_free_or_its_standby_is_promoted
     // The larger room would hold the image several times, and is less than a tenth.
     for (room, is_promoted) in [("-l4K", false), ("-l160M", false), ("-l160M", true)] {
         let hosts = three_old_hosts()?.file_systems(FileSystem::Ext4, 2048 * MIB);
-        // An embedded store would start cold with the new controller, and no standby then counts as in sync without its owner.
-        run_scenario(hosts.store(Store::Etcd { members: 1 }), |cluster| {
+        run_scenario(hosts, |cluster| {
             let (path, guest) = import_in_place(cluster)?;
             protect(cluster, "--sync")?;
             let (ash, file) = (cluster.node("ash"), path.with_file_name("room"));
             Command::new("fallocate").arg(room).arg(&file).run()?;
             ash.fill_file_system()?;
             fs::remove_file(file)?;
-            start_new_ash(cluster)?;
+            if is_promoted {
+                // After the controller's restart, no standby would count as in sync until its owner's copy can be opened.
+                ash.kill();
+                leave_ash_behind(cluster)?;
+                ash.start()?;
+            } else {
+                start_new_ash(cluster)?;
+            }
             await_alert(cluster, "copy_error", "MiB free")?;
             assert_eq!(cluster.image("db", "ash")?, path);
 

@@ -192,3 +192,61 @@ fn a_common_point_in_the_undo_files_of_version_11_survives_a_skipped_release() -
         Ok(())
     })
 }
+
+/// Each release is killed just after a deletion, which may leave a layer half merged for the other.
+#[test]
+fn snapshots_read_the_same_whichever_release_has_taken_sent_or_merged_them() -> Result<()> {
+    const MIB: usize = 1 << 20;
+    run_scenario(old_cluster()?, |cluster| {
+        cluster.operate("disk create db --size 24M --host ash")?;
+        cluster.operate("standby add db --to cedar")?;
+        let (mut image, mut kept) = (vec![0; 24 * MIB], BTreeMap::new());
+        let mut marks = 1..;
+        for (round, version) in [NEW, OLD, NEW, OLD, NEW].into_iter().enumerate() {
+            let [host, other] = [["ash", "cedar"], ["cedar", "ash"]][round / 2 % 2];
+            for mark in marks.by_ref().take(2) {
+                let guest = Connection::open(&cluster.node("birch").follow_uri("db"))?;
+                for at in (usize::from(mark) % 3..24).step_by(2).map(|it| it * MIB) {
+                    image[at..at + MIB].fill(mark);
+                    guest.write(at as u64, &image[at..at + MIB])?;
+                }
+                cluster.operate(&format!("snapshot create db --name s{mark}"))?;
+                kept.insert(format!("s{mark}"), image.clone());
+            }
+            let deleted = format!("s{}", 2 * round + 1);
+            cluster.operate(&format!("snapshot delete db --name {deleted}"))?;
+            kept.remove(&deleted);
+            cluster.node(host).kill();
+            run_as(cluster, cluster.node(host), version)?;
+            if round % 2 == 1 {
+                wait_for("the promotion", TIMEOUT, || {
+                    match cluster.cli().disk("db")?.owner == other {
+                        true => Ok(()),
+                        false => cluster.operate("standby promote db").map(drop),
+                    }
+                })?;
+            }
+            wait_for("both copies to have every snapshot", TIMEOUT, || {
+                let listed = cluster.operate("snapshot list db")?;
+                let listed = listed.as_array().context("no list")?;
+                ensure!(listed.len() == kept.len(), "{listed:?}");
+                for snapshot in listed {
+                    let (disk, name) = (&snapshot["disks"][0], snapshot["name"].as_str());
+                    ensure!(
+                        disk["hosts"].as_array().is_some_and(|it| it.len() == 2),
+                        "{snapshot}"
+                    );
+                    let export = Connection::open(disk["uri"].as_str().context("no URI")?)?;
+                    for (right, at) in kept[name.context("no name")?].chunks(MIB).zip(0..) {
+                        assert!(
+                            export.read(at << 20, 1 << 20)? == right,
+                            "{snapshot} at {at} MiB"
+                        );
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    })
+}
