@@ -17,6 +17,12 @@ The harmless twin is a power cut before that batch, whose guest had written the 
 Only a second durable write between the layer's flush and the image's write could tell them apart. It would double the flushes of every batch, and rest on the same drive that has just lost a confirmed write.
 [The log's stamps](../docs/design-storage.md#the-log) leave the same gap. Without a power cut the witness notices such a loss, and after two seconds the list does.
 
+## A drive that drops a confirmed write to the log
+
+A drive confirms a commit's record, keeps the old contents, and loses power before the record's receipt. In the harmless twin the power fails just before that record is written, and the flush is never answered.
+Both drives hold the same bytes, and the twin must open, so the other does too. A commit that waits for more writes only moves this: the drive then drops all of them, and the twin's power fails before the first.
+Only a witness elsewhere closes it, which a sync standby is. A receipt before each answer would still catch a drive that drops just one of the two writes, [at half the rate of commits](one-flush.md). Nobody else has checked this proof yet.
+
 ## A postdated certificate that no agent has seen
 
 A guest's certificate is issued offline at 10:00, by a clock that says 10:30, and is not used. Its disk is deleted at 10:10, and another gets the name. In the harmless twin a right clock issues the same bytes at 10:30, for the new disk.

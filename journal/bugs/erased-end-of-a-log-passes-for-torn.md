@@ -18,3 +18,4 @@ The test of any two bad blocks now covers the last record too. The test that cou
 A disk with no replica and no backup has no log by default, and is as fast as before. A drive that destroys both receipts keeps a crashed copy from opening, although its records may be whole.
 
 **What remains.** A bare record has no receipt, because its flush syncs the image. If both heads of the last one are erased, the owner keeps the data, but a replica may not be sent it.
+A log with stamps notices that, and also shows that the change index has lost its end. `no_erased_end_of_the_change_index_or_of_the_log_hides_a_write_from_a_peers_backlog` erases both.

@@ -9,7 +9,8 @@ Date: 2027-01-10. Status: fixed. Found by a model, trying known suspicions.
 **Fix.** The log and the table may use the headroom and the upper half of the reserve, and the log is kept short enough for that (`volume/checksums/room.rs`). Each record is also written to `sums.twin`, which is read where the log proves that it has lost one
 (`volume/checksums/twin.rs`). [The decision](../lasting-checksums.md) has the other options.
 
-Two smaller losses of the same kind went too. A page of the table that cannot be read is given up only after 25 s, and costs no other page. A table that cannot be written costs only the pages with new checksums.
+Three smaller losses of the same kind went too. One flipped bit in a sector of the table is corrected by that sector's CRC, except in its last checksum and its generation. The first try corrected those too, and the simulation showed that a misplaced sector then passes.
+A page of the table that cannot be read is given up only after 25 s, and costs no other page. A table that cannot be written costs only the pages with new checksums.
 
 **Tests.** `read_errors_of_the_table_that_pass_cost_no_checksum`, `a_restart_on_a_full_drive_costs_no_checksum` and `damage_to_any_byte_of_the_log_costs_no_checksum`. `known_damage_outlasts_damage_to_the_checksums_log` now damages both files, since it needs the checksums lost.
 

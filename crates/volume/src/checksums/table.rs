@@ -6,7 +6,7 @@
 //! ```
 //!
 //! A sector vouches for itself, so a torn page is harmless. Its `crc` includes the table's salt and its place, which
-//! shows a misplaced write. The log has the least *generation* of each page, which shows a lost one.
+//! shows a misplaced write, and corrects one flipped bit. The log has the least *generation* of each page, which shows a lost write.
 
 use std::io;
 use std::ops::Range;
@@ -99,12 +99,9 @@ pub(super) async fn read(
     let mut sums = vec![0; generations.len() * in_memory(PAGE_BLOCKS)];
     for (index, sums) in sums.chunks_mut(SECTOR_SUMS).enumerate() {
         let least = generations[index / 8];
-        let is_current = |sector: &&[u8]| {
-            let mut trailer = &sector[4 * SECTOR_SUMS..];
-            trailer.get_u32_le() >= least
-                && trailer.get_u32_le() == seal(sector, salt, 8 * first + index as u64)
-        };
-        let sector = stored.as_ref().map(|it| &it[index * SECTOR..][..SECTOR]);
+        let is_current = |sector: &[u8; SECTOR]| (&sector[4 * SECTOR_SUMS..]).get_u32_le() >= least;
+        let sector = (stored.as_ref().filter(|_| least > 0))
+            .and_then(|it| sound(it.as_chunks().0[index], salt, 8 * first + index as u64));
         match sector.filter(is_current) {
             _ if least == 0 => {}
             Some(sector) => {
@@ -132,6 +129,25 @@ pub(super) fn write(salt: u64, first: u64, generation: u32, sums: &[u32]) -> Ope
     Operation::write(first * BLOCK_BYTES, encoded.freeze())
 }
 
+/// Returns `sector` as it was written, if at most one bit has flipped since. Any other damage passes for that once in a million times.
+fn sound(mut sector: [u8; SECTOR], salt: u64, number: u64) -> Option<[u8; SECTOR]> {
+    let is_sealed = |it: &[u8; SECTOR]| it[SECTOR - 4..] == seal(it, salt, number).to_le_bytes();
+    if is_sealed(&sector) {
+        return Some(sector);
+    } else if sector == [0; SECTOR] {
+        return None;
+    }
+    // A CRC is linear, so a sector from another place can pass for one with a flipped bit in the eight bytes before its seal.
+    for bit in (0..8 * SECTOR).filter(|bit| !(SECTOR - 12..SECTOR - 4).contains(&(bit / 8))) {
+        sector[bit / 8] ^= 1 << (bit % 8);
+        if is_sealed(&sector) {
+            return Some(sector);
+        }
+        sector[bit / 8] ^= 1 << (bit % 8);
+    }
+    None
+}
+
 fn seal(sector: &[u8], salt: u64, number: u64) -> u32 {
     crc(&sector[..SECTOR - 4]) ^ crc(&salt.wrapping_add(number).to_le_bytes())
 }
@@ -143,6 +159,21 @@ fn bytes_of(pages: Range<u64>) -> Range<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_flipped_bit_of_a_sector_is_corrected_and_two_are_noticed() {
+        let mut sector: [u8; SECTOR] = std::array::from_fn(|at| at.to_le_bytes()[0]);
+        let sealed = seal(&sector, 7, 3).to_le_bytes();
+        sector[SECTOR - 4..].copy_from_slice(&sealed);
+        for at in [0, 1, 300, 499, 511] {
+            let mut damaged = sector;
+            damaged[at] ^= 4;
+            assert_eq!(sound(damaged, 7, 3), Some(sector));
+            damaged[200] ^= 1;
+            assert_eq!(sound(damaged, 7, 3), None);
+        }
+        assert!((4..200).all(|number| sound(sector, 7, number).is_none()));
+    }
 
     #[test]
     fn blocks_that_end_with_their_own_crc_have_different_checksums() {
