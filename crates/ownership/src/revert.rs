@@ -29,8 +29,8 @@ use crate::refusal::{Refusal, require};
 use crate::roll_call::Answer;
 use crate::snapshots::SnapshotChange;
 
-/// A revert is refused or waits unless its drive has this much to spare, so that it never costs a snapshot. It is a judgement,
-/// which allows for the writes that are staged, their log, and the blocks that they displace.
+/// A revert is refused or waits unless its drive has this much to spare, beside what its blocks will take. It is a judgement,
+/// which allows for the writes that are staged, and for their log.
 pub const REVERT_ROOM_BYTES: u64 = 64 << 20;
 
 /// The [`DoneRevert::position`] of a torn disk, which no copy reaches.
@@ -80,6 +80,21 @@ pub struct DoneRevert {
     pub id: RevertId,
     /// See [`Revert::to`].
     pub to: SnapshotId,
+}
+
+/// Why an owner has no room claimed for a revert.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RevertRoom {
+    /// It is still finding out how much that takes.
+    Unclaimed,
+    /// Its drive has too little.
+    Lacking {
+        /// The order.
+        revert: RevertId,
+        /// How much that needs.
+        bytes: u64,
+    },
 }
 
 /// A step of a revert.

@@ -119,6 +119,9 @@ pub struct SnapshotReport {
     /// Whether the copy could not read its snapshots yet, so that it may hold any.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unread: bool,
+    /// What keeps the owner from beginning the disk's latest revert.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revert_room: Option<crate::RevertRoom>,
 }
 
 impl SnapshotReport {

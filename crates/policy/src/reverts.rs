@@ -5,12 +5,13 @@
 //! They are ordered back in one transaction, and begin in another, once each owner has stored the order. Say that the registry is
 //! then restored, and that only one owner has heard of the beginning. The roll call finds the order on the others, so they begin too.
 
+use tidewater_api::units::show_size;
 use tidewater_api::{BackupSubject, NamedSnapshot};
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{
     Change, CopyLocation, DiskId, DiskRecord, PlainClient, REVERT_ROOM_BYTES, Revert, RevertChange,
-    RevertId, RevertStage, Snapshot, halted_revert_advice,
+    RevertId, RevertRoom, RevertStage, Snapshot, halted_revert_advice,
 };
 
 use crate::changes::random_id;
@@ -125,13 +126,15 @@ pub(crate) fn decide(cluster: &Cluster, record: &Versioned<DiskRecord>) -> Optio
     let is_unwritten = all
         .iter()
         .all(|it| waiting(it).is_none() || plain_writer(cluster, it).is_none());
+    let has_room = (all.iter()).all(|it| lacking_bytes(cluster, it, id).is_none());
     let may_begin =
-        (ordered_in == record.generation && is_unwritten) || all.iter().any(|it| has_acted(it));
+        (ordered_in == record.generation && is_unwritten && has_room) || all.iter().any(|it| has_acted(it));
     let is_stored = |it: &DiskRecord| {
         let stored = cluster
             .copy_report(&it.owner)
             .and_then(|it| it.attachments.revert());
         stored.is_some_and(|it| it.id == id)
+            && revert_room(cluster, it) != Some(RevertRoom::Unclaimed)
     };
     let members = Vec::from_iter(
         all.into_iter()
@@ -154,6 +157,18 @@ pub(crate) fn decide(cluster: &Cluster, record: &Versioned<DiskRecord>) -> Optio
             )
             .ok()
         })
+}
+
+fn revert_room(cluster: &Cluster, record: &DiskRecord) -> Option<RevertRoom> {
+    cluster.copy_report(&record.owner)?.snapshots.revert_room
+}
+
+/// How much room the revert `id` needs, if the disk's owner has found that it does not fit.
+fn lacking_bytes(cluster: &Cluster, record: &DiskRecord, id: RevertId) -> Option<u64> {
+    match revert_room(cluster, record)? {
+        RevertRoom::Lacking { revert, bytes } => (revert == id).then_some(bytes),
+        RevertRoom::Unclaimed => None,
+    }
 }
 
 /// The update that gives up the unfinished reverts of a disk or a VM.
@@ -195,6 +210,15 @@ pub fn outcome(cluster: &Cluster, (id, disks): &Ordered) -> Option<ApiResult<()>
             is_open = true;
         }
         let is_done = list.revert().is_some_and(|it| it.has_done(*id));
+        if let Some(bytes) = lacking_bytes(cluster, record, *id).filter(|_| !is_done && !is_open) {
+            return Some(Err(ApiError::conflict(format!(
+                "cannot revert {}: that takes {}, and its drive on {} is too full. Nothing has been changed. Make room \
+                 there, or move the disk first",
+                record.name,
+                show_size(bytes),
+                record.owner.host
+            ))));
+        }
         failed.extend((!is_done).then_some(record.name.as_str()));
     }
     (!is_open).then(|| match failed.is_empty() {

@@ -37,6 +37,7 @@ mod point_reader;
 mod rebuild;
 mod report;
 mod revert;
+mod revert_room;
 mod seed;
 mod snapshots;
 mod space;

@@ -114,10 +114,18 @@ impl LocalCopy {
         // This waits until the writes of every earlier guest and revert have left the gate.
         execute(Request::Flush).await?;
         let (snapshot, mut offset) = (self.open_snapshot(to).await?, 0);
+        let bytes = self.room_to_revert(Arc::clone(&snapshot)).await?;
+        let claim = self.claim_for_revert(bytes).await?;
         while offset < self.volume.size_bytes() {
             apply_staged().await?;
             let (volume, snapshot) = (Arc::clone(&self.volume), Arc::clone(&snapshot));
-            let (writes, next) = unblock(move || volume.writes_back_to(&snapshot, offset)).await?;
+            let step = move || {
+                let (writes, next) = volume.writes_back_to(&snapshot, offset)?;
+                let bytes = volume.room_to_revert(&snapshot, offset..next)?;
+                Ok::<_, RevertError>((writes, next, bytes))
+            };
+            let (writes, next, bytes) = unblock(step).await?;
+            claim.shrink_to(claim.bytes().saturating_sub(bytes));
             try_join_all(writes.into_iter().map(execute)).await?;
             self.clear_error(WORK);
             offset = next;

@@ -40,6 +40,7 @@ pub(crate) struct SnapshotKeeper {
     /// Held while the copy comes to hold a snapshot, or releases any.
     changing: Arc<tokio::sync::Mutex<()>>,
     acted_on: Mutex<Option<Arc<DiskRecord>>>,
+    pub(super) revert_claim: super::revert_room::RevertClaim,
 }
 
 /// Takes one instant of the disks that `owners` serve, and keeps it as their pending snapshot `id`.
@@ -192,6 +193,7 @@ impl LocalCopy {
                 false => Vec::new(),
             },
             is_unread: volume.are_snapshots_unread(),
+            revert_room: self.revert_room(),
             ..SnapshotReport::new(record.as_deref(), self.id(), &stored, &lost, bytes)
         }
     }

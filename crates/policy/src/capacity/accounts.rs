@@ -65,12 +65,13 @@ pub fn has_plenty(cluster: &Cluster, host: &HostName, data_bytes: u64) -> bool {
     cluster.host_status(host).is_none() || reported_accounts(cluster, host).values().any(fits)
 }
 
-/// How much the copy `at` could write before its drive has only the reserve and the headroom left, if that is known.
+/// How much the copy `at` could write before its drive has only the reserve and the headroom left, once its stale copies
+/// have given way, if that is known.
 pub(crate) fn spare_bytes(cluster: &Cluster, at: &CopyLocation) -> Option<u64> {
-    let accounts = reported_accounts(cluster, &at.host);
+    let accounts = ledger(cluster, &at.host).drives;
     let account = accounts.get(&cluster.copy_report(at)?.drive)?;
     let kept_bytes = account.used_bytes.saturating_add(account.reserved_bytes);
-    Some(account.capacity_bytes.saturating_sub(kept_bytes))
+    Some((account.capacity_bytes + account.reclaimable_bytes).saturating_sub(kept_bytes))
 }
 
 /// The accounts of the drives that take new copies, with nothing promised and nothing reclaimable.

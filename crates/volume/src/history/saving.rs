@@ -99,6 +99,19 @@ impl History {
         self.preserve_for(image, writes, room, &ahead, |view| view.serial().is_some())
     }
 
+    /// Returns how much of `bytes` the newest layer lacks. This never waits for I/O.
+    pub(crate) fn unsaved_bytes_in(&self, bytes: ByteRange) -> u64 {
+        let Some(saved) = self.shown.lock().saved.clone() else {
+            return 0;
+        };
+        let needs = Needs {
+            saved: &saved,
+            kept: None,
+        };
+        let unsaved = needs.touched_by([WriteOp::zero(bytes)].iter());
+        unsaved.iter().map(|it| it.len_bytes()).sum()
+    }
+
     /// Whether the chain lacks anything that `trim` would change. It blocks, but waits for no save.
     pub(crate) fn lacks_data_of(&self, image: &Image, trim: &WriteOp) -> io::Result<bool> {
         let shown = self.shown.lock();

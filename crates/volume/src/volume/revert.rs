@@ -8,11 +8,10 @@
 use std::io;
 
 use tidewater_device::{Error, Request};
-use tidewater_ownership::{Position, REVERT_ROOM_BYTES};
+use tidewater_ownership::Position;
 
 use super::Volume;
 use crate::history::FrozenView;
-use crate::storage::expect_room;
 use crate::{ByteRange, pieces};
 
 /// The most that one call of [`Volume::writes_back_to`] reads.
@@ -28,7 +27,6 @@ impl Volume {
         snapshot: &FrozenView,
         offset: u64,
     ) -> Result<(Vec<Request>, u64), Error> {
-        expect_room(&*self.directory, REVERT_ROOM_BYTES)?;
         let size_bytes = snapshot.size_bytes();
         let (span, changed) = if offset < size_bytes {
             let span = offset..size_bytes.min(offset + SPAN_BYTES_MAX);
@@ -70,6 +68,29 @@ impl Volume {
             });
         }
         Ok((writes, span.end))
+    }
+
+    /// Returns about how much space it takes to make `bytes` read as `snapshot`. That is for the image's holes, and for what
+    /// later snapshots keep of the blocks that are overwritten. It blocks.
+    pub fn room_to_revert(&self, snapshot: &FrozenView, bytes: ByteRange) -> io::Result<u64> {
+        let (image, mut needed_bytes) = (&self.image, 0);
+        let end = bytes.end.min(snapshot.size_bytes());
+        for span in pieces(bytes.start.min(end)..end, SPAN_BYTES_MAX) {
+            for run in snapshot.saved_in(&span)? {
+                let mut hole_bytes = run.end - run.start;
+                for data in image.data_in(run) {
+                    let data = data?;
+                    hole_bytes -= data.end - data.start;
+                    needed_bytes += image.history().unsaved_bytes_in(data);
+                }
+                needed_bytes += hole_bytes * u64::from(!image.is_thick());
+            }
+        }
+        // A trim of a thin image frees as much as it saves, so only the snapshot's old data can cost anything.
+        Ok(match image.is_thick() {
+            true => needed_bytes,
+            false => needed_bytes.min(self.snapshot_bytes()),
+        })
     }
 
     fn read_image(&self, bytes: &ByteRange) -> io::Result<Vec<u8>> {

@@ -201,6 +201,7 @@ impl CopyTask {
                 backups::keep_history(&copy),
                 super::snapshots::keep_current(&copy),
                 super::revert::revert_when_ordered(&copy),
+                super::revert_room::claim_when_ordered(&copy),
                 super::checksums::keep_checked(&copy),
                 async {
                     copy.context.await_version(Version::FIRST).await;
