@@ -87,7 +87,8 @@ pub use record::{
 };
 pub use refusal::Refusal;
 pub use revert::{
-    DoneRevert, REVERT_ROOM_BYTES, Revert, RevertChange, RevertRoom, RevertStage, halted_revert_advice,
+    DoneRevert, REVERT_ROOM_BYTES, Revert, RevertChange, RevertRoom, RevertStage,
+    halted_revert_advice,
 };
 pub use roll_call::{
     Answer, Attendance, Obstacle, RecordMark, ReplicaNotes, RollCall, Settlement, Wait,

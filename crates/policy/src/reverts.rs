@@ -127,8 +127,8 @@ pub(crate) fn decide(cluster: &Cluster, record: &Versioned<DiskRecord>) -> Optio
         .iter()
         .all(|it| waiting(it).is_none() || plain_writer(cluster, it).is_none());
     let has_room = (all.iter()).all(|it| lacking_bytes(cluster, it, id).is_none());
-    let may_begin =
-        (ordered_in == record.generation && is_unwritten && has_room) || all.iter().any(|it| has_acted(it));
+    let may_begin = (ordered_in == record.generation && is_unwritten && has_room)
+        || all.iter().any(|it| has_acted(it));
     let is_stored = |it: &DiskRecord| {
         let stored = cluster
             .copy_report(&it.owner)

@@ -81,6 +81,6 @@ pub use units::{
 };
 pub use volume::{
     Activity, AnchorState, ChangedBlocks, Heritage, Migration, MissingWrites, OpenBackup,
-    SnapshotOffer, SnapshotReceiver, SnapshotSender, Staging, Succession, Volume,
+    RevertStep, SnapshotOffer, SnapshotReceiver, SnapshotSender, Staging, Succession, Volume,
 };
 pub use write_op::WriteOp;

@@ -8,7 +8,7 @@
 use std::future::pending;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use tidewater_device::Request;
@@ -16,7 +16,7 @@ use tidewater_ownership::{
     Change, CopyId, CopyLocation, DiskRecord, Requester, Revert, RevertChange, RevertStage, Role,
     SnapshotId, halted_revert_advice,
 };
-use tidewater_volume::unblock;
+use tidewater_volume::{BlockRange, BlockSet, RevertStep, unblock};
 use tokio::time::sleep;
 
 use super::attachments;
@@ -34,6 +34,11 @@ enum RevertError {
     Device(#[from] tidewater_device::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
+    #[error(
+        "the snapshot has lost a block that no other copy gives. Bring back one that has it, or remove the disk's standby and \
+         abort its move, so that the revert can end without that block"
+    )]
+    LostBlock,
 }
 
 /// Carries out each revert of a disk that the copy owns, for as long as the copy is open.
@@ -115,20 +120,51 @@ impl LocalCopy {
         execute(Request::Flush).await?;
         let (snapshot, mut offset) = (self.open_snapshot(to).await?, 0);
         let bytes = self.room_to_revert(Arc::clone(&snapshot)).await?;
-        let claim = self.claim_for_revert(bytes).await?;
+        let (claim, mut failing_since) = (self.claim_for_revert(bytes).await?, None);
         while offset < self.volume.size_bytes() {
             apply_staged().await?;
-            let (volume, snapshot) = (Arc::clone(&self.volume), Arc::clone(&snapshot));
-            let step = move || {
-                let (writes, next) = volume.writes_back_to(&snapshot, offset)?;
-                let bytes = volume.room_to_revert(&snapshot, offset..next)?;
-                Ok::<_, RevertError>((writes, next, bytes))
+            let (volume, view) = (Arc::clone(&self.volume), Arc::clone(&snapshot));
+            let plan = move || {
+                let step = volume.writes_back_to(&view, offset)?;
+                let bytes = volume.room_to_revert(&view, offset..step.next)?;
+                Ok::<_, RevertError>((step, bytes))
             };
-            let (writes, next, bytes) = unblock(step).await?;
+            let (
+                RevertStep {
+                    mut writes,
+                    lost,
+                    next,
+                },
+                bytes,
+            ) = unblock(plan).await?;
+            let (found, mut marked) =
+                (self.fetch_lost_blocks(to, &lost).await, BlockSet::default());
+            if found.contains(&None) {
+                // A replica would refuse the mark, since it has a version of that block.
+                let record = self.record_cache.record();
+                if record.is_none_or(|it| it.replicas().next().is_some()) {
+                    return Err(RevertError::LostBlock);
+                } else if !(self.volume)
+                    .has_lost_for_good(*failing_since.get_or_insert_with(Instant::now))
+                {
+                    sleep(RETRY_INTERVAL).await;
+                    continue;
+                }
+            }
+            for (block, data) in lost.into_iter().zip(found) {
+                data.is_none()
+                    .then(|| marked.insert(BlockRange::single(block)));
+                writes.push(self.volume.write_for_lost(&snapshot, block, data)?);
+            }
             claim.shrink_to(claim.bytes().saturating_sub(bytes));
             try_join_all(writes.into_iter().map(execute)).await?;
+            if !marked.is_empty() {
+                apply_staged().await?;
+                let volume = Arc::clone(&self.volume);
+                unblock(move || volume.unreadable().note_lost(volume.image(), &marked)).await;
+            }
             self.clear_error(WORK);
-            offset = next;
+            (offset, failing_since) = (next, None);
         }
         Ok(execute(Request::Flush).await.map(drop)?)
     }

@@ -47,13 +47,16 @@ pub(super) async fn claim_when_ordered(copy: &LocalCopy) {
 impl LocalCopy {
     fn own_revert(&self) -> Option<Revert> {
         let record = self.record_cache.record()?;
-        (record.attachments.reverting().copied()).filter(|it| !it.is_halted() && record.owner.copy == self.id())
+        (record.attachments.reverting().copied())
+            .filter(|it| !it.is_halted() && record.owner.copy == self.id())
     }
 
     /// Returns what keeps the latest revert from beginning, or has called it off.
     pub(super) fn revert_room(&self) -> Option<RevertRoom> {
         let judged = *self.snapshots.revert_claim.judged.lock();
-        let ordered = self.own_revert().filter(|it| it.stage == RevertStage::Ordered);
+        let ordered = self
+            .own_revert()
+            .filter(|it| it.stage == RevertStage::Ordered);
         match (ordered, judged) {
             (Some(revert), _) if judged.is_none_or(|(id, _)| id != revert.id) => {
                 Some(RevertRoom::Unclaimed)
@@ -85,7 +88,10 @@ impl LocalCopy {
     pub(super) async fn claim_for_revert(&self, bytes: u64) -> io::Result<Arc<RoomClaim>> {
         let new = || Arc::new(RoomClaim::new(Arc::clone(&self.drive.reserve)));
         let claim = Arc::clone((self.snapshots.revert_claim.claim.lock()).get_or_insert_with(new));
-        let (directory, own) = (self.drive.with_reserve(self.drive.path.clone()), Arc::clone(&claim));
+        let (directory, own) = (
+            self.drive.with_reserve(self.drive.path.clone()),
+            Arc::clone(&claim),
+        );
         let renew = move || own.renew(&*directory, bytes, REVERT_ROOM_BYTES);
         (self.drive.with_room(&self.context, Patience::Own, renew)).await?;
         Ok(claim)

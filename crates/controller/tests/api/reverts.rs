@@ -2,7 +2,7 @@
 
 use tidewater_api::*;
 use tidewater_ownership::{
-    Change, ClientAddress, PlainClient, Position, Revert, RevertChange, RevertStage,
+    Change, ClientAddress, PlainClient, Position, Revert, RevertChange, RevertRoom, RevertStage,
 };
 
 use crate::cluster::{Cluster, assert_refused, name, until};
@@ -14,6 +14,7 @@ on_both_registries! {
     a_standbys_word_reverts_no_disk,
     a_plain_writer_that_may_come_back_keeps_every_disk_from_its_revert,
     a_full_host_is_given_no_revert,
+    a_revert_that_one_owner_has_no_room_for_is_called_off_for_all,
     a_revert_stops_waiting_for_an_owner_that_is_lost,
     a_vm_with_a_disk_that_lacks_the_snapshot_is_not_reverted,
 }
@@ -188,6 +189,34 @@ async fn a_full_host_is_given_no_revert(mut cluster: Cluster) {
         cluster.client.revert_to_snapshot(&monday()).await,
         "is full",
     );
+}
+
+async fn a_revert_that_one_owner_has_no_room_for_is_called_off_for_all(cluster: Cluster) {
+    create_vm(&cluster).await;
+    let root = cluster.record("root").await.id;
+    let report_room = |room| {
+        cluster.agents["ash"].script(move |report| {
+            let copies = report.copies.iter_mut().filter(|it| it.disk == root);
+            copies.for_each(|it| it.snapshots.revert_room = Some(room));
+        });
+    };
+    report_room(RevertRoom::Unclaimed);
+    let request = monday();
+    let owner = async {
+        let [Revert { id: revert, .. }, _] = until_all_are(&cluster, RevertStage::Ordered).await;
+        for disk in DISKS {
+            store(&cluster, disk, "ash").await;
+        }
+        // This returns only after further reports of ash.
+        cluster.create("other", "ash").await;
+        until_all_are(&cluster, RevertStage::Ordered).await;
+        let bytes = 1 << 30;
+        report_room(RevertRoom::Lacking { revert, bytes });
+    };
+    let (answer, ()) = tokio::join!(cluster.client.revert_to_snapshot(&request), owner);
+    assert_refused(answer, "is too full");
+    let all = until_all_are(&cluster, RevertStage::Over).await;
+    assert!(all.iter().all(|it| it.done.is_none()));
 }
 
 async fn a_revert_stops_waiting_for_an_owner_that_is_lost(mut cluster: Cluster) {

@@ -94,7 +94,7 @@ fn space_alert(
         )
     };
     let advice = format!(
-        "Free space there, or move disks away with `tidewater move start DISK` or `tidewater \
+        "Free space there, as by deleting snapshots, or move disks away with `tidewater move start DISK` or `tidewater \
          evacuate --host {host}`. A moved disk's space is freed when it is needed, or at once by \
          `tidewater disk discard-copy DISK --host {host}`"
     );

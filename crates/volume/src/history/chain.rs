@@ -13,12 +13,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Serialize};
+use tidewater_ownership::{BackupId, CutId, SnapshotId};
+use tidewater_version::FILE_FORMAT;
 
 use super::Holder;
 use super::appender::Appender;
 use super::layer::{Layer, SLOTS_MAX, slots_within};
 use crate::error::{Corruption, VolumeError};
 use crate::image::Image;
+use crate::state::StateFile;
 use crate::storage::{Directory, FileTime, LazySlot, Slot, Witness, Word, is_corrupt};
 
 pub(super) const LIST_FILE: &str = "history";
@@ -28,6 +31,8 @@ const END_FILE: &str = "newest-layer";
 pub(super) const DOUBT_FILE: &str = "doubted";
 /// The most layers that a chain has. Their list must fit into a [`Slot`].
 const LAYERS_MAX: u16 = 300;
+/// This many always fit in the layout that format 7 has.
+const UNPACKED_LAYERS_MAX: usize = 128;
 
 /// The value in [`LIST_FILE`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,7 +55,36 @@ struct StoredLayer {
     /// This many entries are durable. Any others count only if the layer `is_open`.
     length: u32,
     is_open: bool,
-    holders: Vec<Holder>,
+    holders: Vec<StoredHolder>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum StoredHolder {
+    Pin(CutId),
+    Backup(BackupId),
+    Snapshot(SnapshotId),
+    /// It takes half the bytes, but needs format 8.
+    PackedSnapshot([u8; 8]),
+}
+
+impl StoredHolder {
+    fn new(holder: Holder, is_packed: bool) -> Self {
+        match holder {
+            Holder::Pin(id) => Self::Pin(id),
+            Holder::Backup(id) => Self::Backup(id),
+            Holder::Snapshot(id) if is_packed => Self::PackedSnapshot(id.0.to_le_bytes()),
+            Holder::Snapshot(id) => Self::Snapshot(id),
+        }
+    }
+
+    fn holder(self) -> Holder {
+        match self {
+            Self::Pin(id) => Holder::Pin(id),
+            Self::Backup(id) => Holder::Backup(id),
+            Self::Snapshot(id) => Holder::Snapshot(id),
+            Self::PackedSnapshot(id) => Holder::Snapshot(SnapshotId(u64::from_le_bytes(id))),
+        }
+    }
 }
 
 /// One layer of a chain.
@@ -65,6 +99,7 @@ pub(super) struct Link {
 #[derive(Debug)]
 pub(super) struct Chain {
     directory: Arc<dyn Directory>,
+    state: Arc<StateFile>,
     witness: Arc<Witness>,
     /// How long the newest layer is in the stored list.
     stored_length: u32,
@@ -86,6 +121,8 @@ pub(super) struct Chain {
     names: u16,
     /// The files that the stored list may still name, and that go once it does not.
     doomed: Vec<u16>,
+    /// Whether the list has ids as [`StoredHolder::PackedSnapshot`].
+    is_packed: bool,
     /// Whether there is a list that has not been read yet.
     pub is_unread: bool,
     pub is_stored: bool,
@@ -137,13 +174,15 @@ pub(crate) fn remove_history(directory: &dyn Directory) -> io::Result<()> {
 }
 
 impl Chain {
-    pub(super) fn open(directory: &Arc<dyn Directory>, witness: &Arc<Witness>) -> io::Result<Self> {
+    pub(super) fn open(directory: &Arc<dyn Directory>, state: &Arc<StateFile>) -> io::Result<Self> {
+        let witness = state.witness();
         let is_unread = super::exists(&**directory)?;
         if !is_unread {
             witness.set(Word::LastLayer, 0);
         }
         Ok(Self {
             directory: Arc::clone(directory),
+            state: Arc::clone(state),
             witness: Arc::clone(witness),
             stored_length: 0,
             links: Vec::new(),
@@ -158,6 +197,7 @@ impl Chain {
             next_serial: 0,
             names: if is_unread { LAYERS_MAX } else { 0 },
             doomed: Vec::new(),
+            is_packed: false,
             is_unread,
             is_stored: !is_unread,
         })
@@ -187,6 +227,8 @@ impl Chain {
         let (mut links, mut open, mut size_bytes) = (Vec::new(), Vec::new(), 0);
         for it in stored.layers {
             size_bytes = it.size_bytes.unwrap_or(size_bytes);
+            self.is_packed |=
+                (it.holders.iter()).any(|it| matches!(it, StoredHolder::PackedSnapshot(_)));
             let file = directory.open(&file_name(it.name))?;
             let Some(file) = file.filter(|_| size_bytes <= image.size_bytes()) else {
                 tracing::warn!(
@@ -208,7 +250,8 @@ impl Chain {
                 .filter_map(|end| u32::try_from(end ^ u64::from(it.serial) << 32).ok());
             layer.publish(lengths.fold(it.length, u32::max), data_bytes);
             open.extend(it.is_open.then(|| Arc::clone(&layer)));
-            let (holders, name) = (it.holders, it.name);
+            let holders = it.holders.into_iter().map(StoredHolder::holder).collect();
+            let name = it.name;
             links.push(Link {
                 layer,
                 holders,
@@ -261,6 +304,13 @@ impl Chain {
             erase(&*self.directory, self.names)?;
             (self.names, self.doomed) = (0, Vec::new());
         } else {
+            if !self.is_packed
+                && self.links.len() > UNPACKED_LAYERS_MAX
+                && self.state.has_newest_format()
+            {
+                self.state.raise_format(FILE_FORMAT)?;
+                self.is_packed = true;
+            }
             let stored = self.describe();
             (self.file).store(&*self.directory, Path::new(LIST_FILE), &stored)?;
             self.stored_length = self.newest_length();
@@ -324,7 +374,10 @@ impl Chain {
                 length: layer.length(),
                 is_open: index + 1 >= self.links.len()
                     || self.unrecovered.iter().any(|it| it.serial == layer.serial),
-                holders: holders.clone(),
+                holders: (holders
+                    .iter()
+                    .map(|it| StoredHolder::new(*it, self.is_packed)))
+                .collect(),
             }
         });
         StoredChain {
@@ -546,5 +599,42 @@ impl Chain {
 
     pub(super) fn is_closed(&self) -> bool {
         matches!(self.file, LazySlot::Closed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ownership::{BACKUPS_MAX, PINS_MAX, SNAPSHOTS_MAX};
+
+    use super::*;
+    use crate::storage::LocalDirectory;
+
+    #[test]
+    fn the_longest_list_fits_its_file() {
+        let snapshots = (0..SNAPSHOTS_MAX).map(|_| Holder::Snapshot(SnapshotId(u64::MAX)));
+        let others = (0..PINS_MAX + BACKUPS_MAX).map(|_| Holder::Backup(BackupId(u64::MAX)));
+        let mut holders = snapshots.chain(others);
+        // Each instant has a size of its own, and each layer a terabyte.
+        let layers = (0..LAYERS_MAX).map(|name| {
+            let holder = holders.next().map(|it| StoredHolder::new(it, true));
+            StoredLayer {
+                serial: (1 << 28) - 1,
+                name,
+                size_bytes: holder.map(|_| 1 << 46),
+                length: (1 << 28) - 1,
+                is_open: true,
+                holders: Vec::from_iter(holder),
+            }
+        });
+        let stored = StoredChain {
+            salt: u64::MAX,
+            slots: SLOTS_MAX,
+            next_serial: 1 << 28,
+            names: LAYERS_MAX,
+            layers: layers.collect(),
+        };
+        let root = tempfile::tempdir().unwrap();
+        let directory = LocalDirectory(root.path().to_owned());
+        Slot::create(&directory, Path::new(LIST_FILE), &stored).unwrap();
     }
 }

@@ -146,7 +146,7 @@ fn nameless_file(directory: &dyn Directory) -> io::Result<Arc<dyn File>> {
 impl History {
     /// Opens the history of a copy. Its files are read when they are first needed.
     pub(crate) fn open(patience: Patience) -> io::Result<Self> {
-        let chain = Chain::open(&patience.directory, patience.state.witness())?;
+        let chain = Chain::open(&patience.directory, &patience.state)?;
         let history = Self {
             directory: Arc::clone(&patience.directory),
             doubt: doubt::Doubt::load(&*patience.directory)?,

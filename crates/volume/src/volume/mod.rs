@@ -43,6 +43,7 @@ pub use self::heritage::Heritage;
 use self::last_write::LastWrite;
 pub use self::migration::Migration;
 pub use self::missing_writes::MissingWrites;
+pub use self::revert::RevertStep;
 pub use self::snapshot_transfer::{AnchorState, SnapshotOffer, SnapshotReceiver, SnapshotSender};
 pub use self::stored_backups::OpenBackup;
 pub use self::succession::Succession;

@@ -6,27 +6,36 @@
 //! The next try finds the same blocks, and leaves out those that are equal by now.
 
 use std::io;
+use std::time::Instant;
 
+use bytes::Bytes;
 use tidewater_device::{Error, Request};
 use tidewater_ownership::Position;
 
 use super::Volume;
 use crate::history::FrozenView;
-use crate::{ByteRange, pieces};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, pieces, within};
 
 /// The most that one call of [`Volume::writes_back_to`] reads.
 const READ_BYTES_MAX: u64 = 4 << 20;
 /// The most that one call looks through.
 const SPAN_BYTES_MAX: u64 = 1 << 30;
 
+/// One step of a revert.
+#[derive(Debug, Default)]
+pub struct RevertStep {
+    /// The writes to make, in any order.
+    pub writes: Vec<Request>,
+    /// The blocks that must go back too, but that the snapshot cannot give.
+    pub lost: Vec<u64>,
+    /// The offset to go on from.
+    pub next: u64,
+}
+
 impl Volume {
-    /// Returns the next writes from `offset` on that make the disk read as `snapshot`, and the offset to go on from. No write
-    /// beyond `offset` may be staged. It blocks.
-    pub fn writes_back_to(
-        &self,
-        snapshot: &FrozenView,
-        offset: u64,
-    ) -> Result<(Vec<Request>, u64), Error> {
+    /// Returns the next step from `offset` on that makes the disk read as `snapshot`. No write beyond `offset` may be staged.
+    /// It blocks.
+    pub fn writes_back_to(&self, snapshot: &FrozenView, offset: u64) -> Result<RevertStep, Error> {
         let size_bytes = snapshot.size_bytes();
         let (span, changed) = if offset < size_bytes {
             let span = offset..size_bytes.min(offset + SPAN_BYTES_MAX);
@@ -34,32 +43,48 @@ impl Volume {
         } else {
             self.data_from(offset)?
         };
-        let (mut writes, mut read_bytes) = (Vec::new(), 0);
+        let (mut step, mut read_bytes) = (RevertStep::default(), 0);
+        step.next = span.end;
         for piece in changed
             .into_iter()
             .flat_map(|run| pieces(run, READ_BYTES_MAX / 4))
         {
             if read_bytes >= READ_BYTES_MAX {
-                return Ok((writes, piece.start));
+                step.next = piece.start;
+                break;
             }
-            let length = piece.end - piece.start;
-            read_bytes += length;
-            let zero = |offset| Request::Zero {
-                offset,
-                length,
-                fua: false,
-            };
-            if piece.start >= size_bytes {
-                writes.push(zero(piece.start));
-                continue;
+            read_bytes += piece.end - piece.start;
+            match piece.start >= size_bytes {
+                true => step.writes.push(zeroing(&piece)),
+                false => self.plan_revert(snapshot, piece, &mut step)?,
             }
-            let old = snapshot.read(piece.clone())?;
-            // A block that cannot be read is mended by the write.
-            if self.read_image(&piece).is_ok_and(|now| now == old) {
-                continue;
+        }
+        Ok(step)
+    }
+
+    /// Adds to `step` what makes `piece` read as `snapshot`.
+    fn plan_revert(
+        &self,
+        snapshot: &FrozenView,
+        piece: ByteRange,
+        step: &mut RevertStep,
+    ) -> Result<(), Error> {
+        let old = match snapshot.read(piece.clone()) {
+            Err(Error::Io(_)) if piece.end - piece.start > BLOCK_BYTES => {
+                let mut blocks = pieces(piece, BLOCK_BYTES);
+                return blocks.try_for_each(|it| self.plan_revert(snapshot, it, step));
             }
-            writes.push(match old.iter().all(|it| *it == 0) {
-                true => zero(piece.start),
+            // A drive that reads neither may be sound again soon.
+            Err(Error::Io(_)) if self.read_image(&piece).is_ok() => {
+                step.lost.push(piece.start / BLOCK_BYTES);
+                return Ok(());
+            }
+            old => old?,
+        };
+        // A block that cannot be read is mended by the write.
+        if !self.read_image(&piece).is_ok_and(|now| now == old) {
+            step.writes.push(match old.iter().all(|it| *it == 0) {
+                true => zeroing(&piece),
                 false => Request::Write {
                     offset: piece.start,
                     data: old.into(),
@@ -67,7 +92,29 @@ impl Volume {
                 },
             });
         }
-        Ok((writes, span.end))
+        Ok(())
+    }
+
+    /// Returns the write that takes a `block` which `snapshot` has lost back to `data`, which is a whole block from another copy.
+    /// Without that it marks the block as lost, so that just its reads fail.
+    pub fn write_for_lost(
+        &self,
+        snapshot: &FrozenView,
+        block: u64,
+        data: Option<Bytes>,
+    ) -> io::Result<Request> {
+        let bytes = BlockRange::single(block).to_bytes(snapshot.size_bytes());
+        let data = data.map_or_else(|| self.image.marks_for(block), Ok)?;
+        Ok(Request::Write {
+            offset: bytes.start,
+            data: data.slice(within(&bytes, bytes.start)),
+            fua: false,
+        })
+    }
+
+    /// Whether blocks that a snapshot has been unable to give since `began` count as lost.
+    pub fn has_lost_for_good(&self, began: Instant) -> bool {
+        self.unreadable().has_lasted_since(began)
     }
 
     /// Returns about how much space it takes to make `bytes` read as `snapshot`. That is for the image's holes, and for what
@@ -118,5 +165,13 @@ impl Volume {
         };
         self.bump_durable_sequence()?;
         Ok(position)
+    }
+}
+
+fn zeroing(bytes: &ByteRange) -> Request {
+    Request::Zero {
+        offset: bytes.start,
+        length: bytes.end - bytes.start,
+        fua: false,
     }
 }

@@ -10,8 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidewater_ownership::{Snapshot, SnapshotId};
-use tidewater_simulation::{BadSector, Disk, Fault, Peer, World, seeds, with_checksums};
+use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Snapshot, SnapshotId};
+use tidewater_simulation::{
+    BadSector, Disk, Fault, Peer, World, new_identity, seeds, with_checksums,
+};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{
     BLOCK_BYTES, BlockRange, Migration, SnapshotReceiver, SnapshotSender, Volume, WriteOp,
@@ -481,6 +483,31 @@ fn a_change_of_drive_copies_most_of_the_layers_while_the_guest_writes() {
         assert_eq!(held(story.world.volume(None)), held(&owner));
         story.check();
     });
+}
+
+#[test]
+fn a_large_disk_that_grows_after_each_of_the_most_snapshots_keeps_them_all() {
+    let disk = Disk::default();
+    let volume = Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(1)), 1 << 42);
+    let volume = Arc::new(volume.unwrap());
+    let (won, asked) = (Epoch(1), Epoch(1));
+    let epochs = DurableEpochs {
+        won,
+        asked,
+        ..DurableEpochs::default()
+    };
+    volume.persist_epochs(epochs).unwrap();
+    volume.become_owner().unwrap();
+    volume.allow_newest_format();
+    volume.gate().open();
+    for _ in 0..tidewater_ownership::SNAPSHOTS_MAX {
+        Volume::take_snapshots(&[(Arc::clone(&volume), new_snapshot())]).unwrap();
+        volume.grow(volume.size_bytes() + BLOCK_BYTES).unwrap();
+    }
+    disk.crash(Fault::PowerCut);
+    disk.restart();
+    let opened = Volume::open(Arc::new(disk)).unwrap().unwrap();
+    assert_eq!(held(&opened), held(&volume));
 }
 
 #[test]

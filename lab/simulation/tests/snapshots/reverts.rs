@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tidewater_device::Request;
 use tidewater_ownership::SnapshotId;
 use tidewater_simulation::{Fault, Peer, seeds, with_checksums};
-use tidewater_volume::{Volume, WriteOp};
+use tidewater_volume::{RevertStep, Volume, WriteOp};
 
 use crate::{HOSTS, PEERS, Story, any, held};
 
@@ -47,7 +47,12 @@ fn write_back(
     while offset < volume.size_bytes() {
         let found = (volume.apply_staged().ok())
             .and_then(|()| volume.writes_back_to(&snapshot, offset).ok());
-        let Some((mut requests, next)) = found else {
+        let Some(RevertStep {
+            writes: mut requests,
+            next,
+            ..
+        }) = found.filter(|it| it.lost.is_empty())
+        else {
             return false;
         };
         // An agent submits them all at once.

@@ -1,5 +1,6 @@
 //! Taking a disk back to a snapshot.
 
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{fs, thread};
@@ -7,12 +8,13 @@ use std::{fs, thread};
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, TIMEOUT, wait_for, wait_until};
+use tidewater_device::Request;
+use tidewater_rig::{Cluster, FileSystem, TIMEOUT, have_root, wait_for, wait_until};
 
 use super::snapshots::{Known, snapshots};
 use super::vms::create_vm;
 use super::{Export, KnownDisk, SIZE_BYTES, index};
-use crate::harness::{ClusterExt, MIB, finish, with_cluster};
+use crate::harness::{ClusterExt, MIB, finish, run_scenario, three_hosts, with_cluster};
 
 impl KnownDisk<'_> {
     fn revert(&self, (name, content): &Known) -> Result<()> {
@@ -53,6 +55,87 @@ fn a_disk_goes_back_and_forth_and_its_next_backup_marks_what_has_changed() -> Re
             );
             disk.ensure_snapshots("ash", &known)?;
         }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_revert_whose_holes_do_not_fit_changes_nothing_until_there_is_room() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?.file_systems(FileSystem::Ext4, 640 * MIB);
+    run_scenario(hosts, |cluster| {
+        cluster.operate("disk create db --size 256M --host ash")?;
+        let connect = || Connection::open(&cluster.node("ash").follow_uri("db"));
+        let (guest, ones) = (wait_for("the disk", TIMEOUT, connect)?, vec![1; index(MIB)]);
+        (0..256).try_for_each(|piece| guest.write(piece * MIB, &ones))?;
+        cluster.operate("snapshot create db --name full")?;
+        let (offset, length, fua) = (0, 256 * MIB, true);
+        guest.execute(Request::Zero {
+            offset,
+            length,
+            fua,
+        })?;
+        drop(guest);
+        let filler = cluster.node("ash").data_dir().join("ballast");
+        fs::write(&filler, vec![1; index(120 * MIB)])?;
+
+        let line = "snapshot revert db --name full";
+        // A client that has just left may still be counted.
+        wait_until("the refusal", TIMEOUT, || {
+            Ok(cluster.refusal(line)?.contains("is too full"))
+        })?;
+        let first_byte = || wait_for("a read", TIMEOUT, || Ok(connect()?.read(0, 512)?[0]));
+        ensure!(first_byte()? == 0);
+        fs::remove_file(filler)?;
+        wait_for("the revert", TIMEOUT, || cluster.operate(line))?;
+        ensure!(first_byte()? == 1);
+        Ok(())
+    })
+}
+
+/// Returns a disk with a snapshot, of which the owner's layer has block 0 with a wrong byte.
+fn with_damaged_snapshot<'a>(
+    cluster: &'a Cluster,
+    standby: Option<&str>,
+) -> Result<(KnownDisk<'a>, Known)> {
+    let disk = KnownDisk::create(cluster, "db", "")?;
+    disk.write([(0, 8192)].into_iter())?;
+    standby.map(|flags| disk.protect(flags)).transpose()?;
+    cluster.operate("snapshot create db --name good")?;
+    let known = ("good".to_owned(), disk.content());
+    disk.write([(0, 8192)].into_iter())?;
+    let path = cluster.image("db", "ash")?.with_file_name("layer.0");
+    let (layer, mut first) = (
+        fs::File::options().read(true).write(true).open(path)?,
+        [0; 4096],
+    );
+    wait_until("the old block", TIMEOUT, || {
+        Ok(layer.read_exact_at(&mut first, 4096).is_ok() && first == known.1[..4096])
+    })?;
+    layer.write_all_at(&[!first[0]], 4096)?;
+    layer.sync_all()?;
+    Ok((disk, known))
+}
+
+#[test]
+fn a_revert_gets_a_block_that_its_snapshot_has_lost_from_the_standby() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, known) = with_damaged_snapshot(cluster, Some("--to birch"))?;
+        disk.revert(&known)?;
+        disk.ensure_current("ash")
+    })
+}
+
+#[test]
+fn a_lone_disk_goes_back_to_all_of_a_snapshot_but_the_block_that_this_has_lost() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, known) = with_damaged_snapshot(cluster, None)?;
+        disk.revert(&known)?;
+        let guest = Connection::open(&cluster.node("ash").follow_uri("db"))?;
+        ensure!(guest.read(4096, 4096)? == known.1[4096..8192]);
+        ensure!(guest.read(0, 4096).is_err());
         Ok(())
     })
 }

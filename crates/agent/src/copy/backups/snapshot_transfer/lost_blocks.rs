@@ -1,4 +1,4 @@
-//! Gets the blocks that an owner's snapshot has lost from the disk's other copies, while it sends that snapshot.
+//! Gets the blocks that an owner's snapshot has lost from the disk's other copies, while it sends that snapshot or goes back to it.
 //!
 //! Invariant: a replica is sent a block as lost only if no standby has it. Suppose that a bit has flipped in the owner's layer,
 //! and that its standby is being replaced. The old standby goes once the new one holds the snapshot, so it is asked first.
@@ -6,9 +6,10 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_ownership::{CopyId, CopyLocation, Role, SnapshotId};
 use tidewater_version::Version;
-use tidewater_volume::{BLOCK_BYTES, OldRun, unblock};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, OldRun, unblock};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::copy::handle::LocalCopy;
@@ -61,6 +62,39 @@ impl LocalCopy {
             request.reply.send(request.runs).ok();
         }
         Ok(())
+    }
+
+    /// Returns each of the `blocks` that this copy's `snapshot` has lost, if another copy has it and answers.
+    pub(in crate::copy) async fn fetch_lost_blocks(
+        &self,
+        snapshot: SnapshotId,
+        blocks: &[u64],
+    ) -> Vec<Option<Bytes>> {
+        if blocks.is_empty() {
+            return Vec::new();
+        }
+        let blank = |block: &u64| OldRun {
+            blocks: BlockRange::single(*block),
+            data: Bytes::from_iter((0..BLOCK_BYTES).map(|_| 0)),
+        };
+        let mut request = Incomplete {
+            runs: blocks.iter().map(blank).collect(),
+            lost: blocks.iter().map(|it| (*it, None)).collect(),
+            reply: oneshot::channel().0,
+        };
+        let record = self.record_cache.record();
+        let others = record.iter().flat_map(|it| it.copies());
+        for other in Vec::from_iter(others.map(|(at, _)| at).filter(|it| it.copy != self.id())) {
+            if let Err(error) = self.borrow_blocks(other, snapshot, &mut request).await {
+                tracing::debug!(%error, host = %other.host, "cannot ask for a snapshot's lost blocks");
+            }
+        }
+        let is_found = |run: &OldRun| !request.lost.contains(&(run.blocks.start, None));
+        (request
+            .runs
+            .iter()
+            .map(|it| is_found(it).then(|| it.data.clone())))
+        .collect()
     }
 
     /// Takes from `other` what it has of the lost blocks of `request`.
