@@ -106,6 +106,11 @@ impl Authority {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
+    /// The machines that run the cluster's controllers.
+    pub fn controllers(&self) -> Result<Controllers> {
+        Ok(self.cluster()?.controllers)
+    }
+
     /// Makes a token for `host`, and voids its earlier ones. Unless `may_replace` is set, the host must
     /// never have had a certificate.
     pub fn create_token(

@@ -56,6 +56,11 @@ pub(crate) fn hold(
     Ok((parent, held))
 }
 
+/// Whether a file has been taken for the copy in `directory`, and could still be given back.
+pub(crate) fn is_held(directory: &Path) -> io::Result<bool> {
+    Ok(TakenFile::load(directory)?.is_some())
+}
+
 /// Fails if the file that was taken for the copy in `directory` has been given back.
 pub(crate) fn expect_taken(directory: &Path) -> io::Result<()> {
     let taken = TakenFile::load(directory)?.map(drop);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
-use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
+use tidewater_ownership::{CopyId, DiskRecord, DurableEpochs, Epoch, HostName};
 use tidewater_volume::storage::{LocalDirectory, OVERWRITTEN_FILES};
 use tidewater_volume::{
     BlockSet, CHECKSUM_FILES, FrozenView, Heritage, Identity, LostMarks, NewImage, Salvage,
@@ -123,8 +123,19 @@ impl CopyStore {
             }
             _ => Volume::open(directory)?,
         };
-        if volume.is_none() {
-            self.check_drive()?;
+        match &volume {
+            None => self.check_drive()?,
+            // A registry that has forgotten this import gives the file back only if the copy has asked for its epoch.
+            Some(volume)
+                if volume.epochs() == DurableEpochs::default()
+                    && taken::is_held(&self.path(copy))? =>
+            {
+                volume.persist_epochs(DurableEpochs {
+                    asked: Epoch::UNINITIALIZED.next(),
+                    ..DurableEpochs::default()
+                })?;
+            }
+            Some(_) => {}
         }
         Ok(volume)
     }

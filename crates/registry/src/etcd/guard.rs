@@ -129,6 +129,15 @@ impl Guard {
         }
     }
 
+    /// Whether the others know the member to have run before. Returns `None` if none of them answers.
+    pub async fn has_run_before(&self) -> Option<bool> {
+        let lists = join_all(self.others.iter().map(|it| ask(it, MemberList {}))).await;
+        let own = Some(self.own.address);
+        (lists.into_iter().flatten())
+            .map(|list| list.members.iter().any(|it| it.address() == own))
+            .max()
+    }
+
     /// Tells whoever connects to the member's port for peers that it is down, because a firewall may drop the kernel's
     /// refusal. It passes on the `callers` that are not known as members, and never returns.
     async fn greet(&self, callers: mpsc::Sender<IpAddr>) -> Release {

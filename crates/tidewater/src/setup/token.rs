@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use serde_json::json;
 use tidewater_api::units::parse_duration;
 use tidewater_join::Authority;
 use tidewater_ownership::HostName;
 
-use super::AUTHORITY_DIRECTORY;
+use super::{AUTHORITY_DIRECTORY, CONTROLLER_SETTINGS, Settings};
 use crate::output::Output;
 
 /// How long a token works, unless the operator chooses otherwise.
@@ -38,6 +38,20 @@ pub(crate) enum TokenCommand {
     },
 }
 
+/// Fails if new controllers would found an etcd, while this machine's went on with its embedded store.
+fn expect_one_registry(authority: &Authority) -> Result<()> {
+    if authority.controllers()?.len() == 1 {
+        return Ok(());
+    }
+    let settings = Settings::read(CONTROLLER_SETTINGS.as_ref())?;
+    ensure!(
+        settings.get("ADDRESS").is_empty() || settings.get("STORE").starts_with("etcd://"),
+        "the cluster has several controllers, and this one still has an embedded registry. Back that up, stop the \
+         controller, and give it the new etcd as STORE in {CONTROLLER_SETTINGS}"
+    );
+    Ok(())
+}
+
 impl TokenCommand {
     pub(crate) fn run(self, output: &Output) -> Result<()> {
         let authority = Authority::at(AUTHORITY_DIRECTORY);
@@ -47,6 +61,7 @@ impl TokenCommand {
                 valid_for,
                 replace,
             } => {
+                expect_one_registry(&authority)?;
                 let token =
                     authority.create_token(&host, valid_for.unwrap_or(LIFETIME), replace)?;
                 output.answer(&json!({ "host": host, "token": token.to_string() }), &token)

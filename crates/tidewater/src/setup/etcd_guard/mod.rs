@@ -87,6 +87,19 @@ async fn until_log_is_missed(directory: &Path, member: &OwnMember) {
     }
 }
 
+/// Fails unless the member has been added and has never run. etcd would let one that has lost its log vote again.
+async fn expect_newcomer(guard: &Guard) -> Result<()> {
+    match guard.has_run_before().await {
+        Some(false) => Ok(()),
+        Some(true) => bail!(
+            "this member of etcd has lost its data. Bring that back, or remove the member and add it again"
+        ),
+        None => bail!(
+            "this member of etcd has no data, and no other member answers. Start it again once they have a quorum"
+        ),
+    }
+}
+
 /// A leader that is stopped in good order first hands over to another member.
 async fn stop_in_order(etcd: &mut Child) -> Result<()> {
     if let Some(pid) = etcd.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
@@ -129,6 +142,8 @@ impl EtcdGuard {
                         tracing::info!(?release, "etcd may start");
                     }
                 }
+            } else if !has_log(&log) && settings.joins() {
+                expect_newcomer(&guard).await?;
             }
             let mut etcd = Command::new(&self.command[0]);
             etcd.args(&self.command[1..]);
@@ -199,8 +214,8 @@ impl EtcdGuard {
         }
     }
 
-    /// A member without a log has never voted, and etcd refuses to start one that has lost its log. Whoever forces
-    /// a new cluster has given the other members up.
+    /// A member without a log starts only if it has never voted. Whoever forces a new cluster has given the other
+    /// members up.
     fn may_have_forgotten(&self, log: &Path) -> bool {
         let variable = env::var("ETCD_FORCE_NEW_CLUSTER").ok();
         has_log(log) && !Settings(&self.command).is_forced(variable.as_deref())

@@ -34,14 +34,23 @@ impl Settings<'_> {
         self.last_use(flag).is_some()
     }
 
-    /// The file or directory that the setting `flag` names, if it does.
-    pub(super) fn path(&self, flag: &str) -> Option<PathBuf> {
+    fn value(&self, flag: &str) -> Option<OsString> {
         let value = match self.last_use(flag) {
             Some(("", next)) => next.cloned(),
             Some((rest, _)) => Some(rest[1..].into()),
             None => env::var_os(variable_of(flag)),
         };
-        value.filter(|it| !it.is_empty()).map(PathBuf::from)
+        value.filter(|it| !it.is_empty())
+    }
+
+    /// The file or directory that the setting `flag` names, if it does.
+    pub(super) fn path(&self, flag: &str) -> Option<PathBuf> {
+        self.value(flag).map(PathBuf::from)
+    }
+
+    /// Whether etcd is told to join the other members if it has no log, rather than to found a cluster with them.
+    pub(super) fn joins(&self) -> bool {
+        (self.value("initial-cluster-state")).is_some_and(|it| it == "existing")
     }
 
     /// Whether etcd is told to force a new cluster, by its command line or else by its `variable`.
