@@ -337,7 +337,12 @@ impl Mirror {
     pub fn stats(&self) -> MirrorStats {
         let stats = self.stats.lock().clone();
         let idle_state = self.idle_state.lock().clone();
+        // No stream counts what the guest writes while the peer is cut off.
+        let is_connected = self.status().borrow().is_connected;
+        let dirty_bytes = (self.volume.tracker().filter(|_| !is_connected))
+            .and_then(|it| it.peer_tracker(self.peer)?.try_dirty_bytes());
         MirrorStats {
+            bytes_remaining: stats.bytes_remaining.max(dirty_bytes.unwrap_or(0)),
             as_of: stats
                 .as_of
                 .max(idle_state.and_then(|idle_state| idle_state.as_of())),

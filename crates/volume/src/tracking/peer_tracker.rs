@@ -118,6 +118,11 @@ impl PeerTracker {
         self.backlog.lock()
     }
 
+    /// Returns [`Backlog::dirty_bytes`], unless that would mean to wait.
+    pub fn try_dirty_bytes(&self) -> Option<u64> {
+        Some(self.backlog.try_lock()?.dirty_bytes())
+    }
+
     /// Changes the backlog. If a stream keeps the lock for long, another thread waits for it, so that
     /// this one can go on with its other disks.
     pub(crate) async fn change_backlog(

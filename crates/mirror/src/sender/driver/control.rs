@@ -19,7 +19,7 @@ use crate::protocol::compression::free_spare_encoders;
 use crate::sender::error::{CommandError, Error};
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
 use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
-use crate::sender::planner::{Item, Outbound, SendAllowance, Settlement};
+use crate::sender::planner::{Item, Lead, Outbound, SendAllowance, Settlement};
 use crate::sender::suspicion::Presence;
 use crate::sender::verification::{Comparison, VerifyAction, VerifyMode};
 
@@ -86,10 +86,8 @@ pub(super) struct ControlLoop<'a> {
 struct FinalThrottle {
     /// Becomes true, and stays so, once the lag is small enough to close the gate.
     is_lag_small: watch::Sender<bool>,
-    /// The value of `Backpressure::written` when the throttle began.
-    written: u64,
-    /// How much of `written` the peer had applied by then.
-    arrived: u64,
+    /// The guest's lead when the throttle began.
+    lead: Lead,
 }
 
 impl FinalThrottle {
@@ -97,7 +95,7 @@ impl FinalThrottle {
         if *self.is_lag_small.borrow() {
             0
         } else {
-            self.written + arrived.saturating_sub(self.arrived) / 2
+            self.lead.limit(arrived)
         }
     }
 }
@@ -211,11 +209,9 @@ impl<'a> ControlLoop<'a> {
             }
             Some(Command::FinalThrottle(is_lag_small)) => {
                 crash::point("stream-before-throttle");
-                let written = self.stream.mirror.volume.backpressure().written();
                 self.final_throttle = Some(FinalThrottle {
                     is_lag_small,
-                    written,
-                    arrived: outbound.arrived(),
+                    lead: outbound.lead(),
                 });
             }
             Some(Command::Verify(mode, done)) => self.to_verify.push((mode, done)),
@@ -487,8 +483,7 @@ impl<'a> ControlLoop<'a> {
         let resume_state = outbound.resume_state();
         let is_mirroring = outbound.is_mirroring_whole_disk();
         let unread = outbound.inspection().filter(|_| outbound.owes_audit());
-        let bytes_remaining =
-            (outbound.bytes_remaining()).max(unread.map_or(0, |it| it.bytes_left));
+        let bytes_remaining = (outbound.bytes_lacking()).max(unread.map_or(0, |it| it.bytes_left));
         let is_comparing = outbound.is_comparing() || unread.is_some();
         let is_copied = outbound.is_copied();
         let is_scanned = outbound.peer_tracker().backlog().unscanned().is_empty();

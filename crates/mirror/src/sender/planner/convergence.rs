@@ -103,8 +103,10 @@ impl Convergence {
             .then(|| self.pass.replace((pass, bytes_remaining)))
             .flatten();
         let has_stopped_shrinking = found.is_some_and(|(ended, bytes)| match ended {
+            // An heir begins at pass 0, which copies nothing.
+            0 => false,
             // A pass is judged by what the guest dirtied during it, against all that it covered.
-            0 | 1 => {
+            1 => {
                 bytes_remaining.saturating_sub(observation.deferred_bytes)
                     > (bytes + observation.added_bytes) / 2
             }
@@ -162,6 +164,11 @@ mod tests {
     fn a_guest_that_scatters_its_writes_is_mirrored_from_the_start() {
         let steps = [(1, 8, 0.0, false), (1, 1, 0.3, false), (1, 0, 0.3, false)];
         assert_eq!(modes(steps), [Eager, Eager, Converging]);
+    }
+
+    #[test]
+    fn the_empty_pass_with_which_a_return_begins_brings_no_backpressure() {
+        assert_eq!(modes([(0, 1, 0.0, false), (1, 1, 0.0, false)]), [Eager; 2]);
     }
 
     #[test]

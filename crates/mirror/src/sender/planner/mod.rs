@@ -18,6 +18,7 @@ mod hold;
 mod idle;
 mod in_flight;
 mod lateness;
+mod lead;
 mod memory_share;
 mod mending;
 mod outrun;
@@ -50,6 +51,7 @@ use self::handoff::RunUp;
 pub use self::idle::IdleState;
 use self::in_flight::{AckAction, InFlight};
 pub use self::lateness::{LATE_AFTER, Lateness, SATURATED_BYTES_PER_SECOND};
+pub(crate) use self::lead::Lead;
 use self::outrun::Pace;
 use self::pre_sync::PreSync;
 use self::slow_peer::SlowPeer;
@@ -166,6 +168,8 @@ pub struct Outbound {
     planned_cost_bytes: u64,
     /// The peer has applied the writes up to this value. It is at most `planned_cost_bytes`.
     arrived_cost_bytes: u64,
+    /// The lead when the guest was last within its window, or was first held to that. It is `None` while it is not.
+    tolerated_lead: Option<Lead>,
     /// The sequence number in the last [`Message::Reached`].
     announced: Option<Sequence>,
     /// Whether the peer has been silent for [`STALL_TIMEOUT`].
@@ -325,6 +329,7 @@ impl Outbound {
             checkpoints: Checkpoints::after(number, now),
             planned_cost_bytes: cost_bytes,
             arrived_cost_bytes: cost_bytes,
+            tolerated_lead: None,
             announced: None,
             is_stalled: false,
             preparation: Preparation::Done,
@@ -434,6 +439,12 @@ impl Outbound {
             self.first_pass.unscanned_bytes()
         };
         unscanned + backlog.dirty_bytes()
+    }
+
+    /// Like [`Self::bytes_remaining`], with the writes that are queued for a standby. No window bounds those.
+    pub(crate) fn bytes_lacking(&self) -> u64 {
+        let is_queueing = self.standby.is_some() && self.is_mirroring_whole_disk();
+        self.bytes_remaining() + if is_queueing { self.lag_bytes() } else { 0 }
     }
 
     /// Like [`Self::bytes_remaining`], but zero while only hashes are being sent.
@@ -556,15 +567,38 @@ impl Outbound {
         {
             return self.sync_limit(allowance);
         }
-        let must_keep_up = self.standby.is_some() || self.convergence.mode() == Mode::Converging;
-        let may_slow = must_keep_up && !allowance.is_background && !self.is_stalled;
-        let holds = may_slow && self.peer_tracker.backlog().is_mirroring();
-        holds.then(|| {
-            let by_window = self.arrived_cost_bytes + self.window(allowance);
+        self.is_guest_held_to_window(allowance).then(|| {
+            // A guest may be far beyond its window when that first applies, or has shrunk. It is not stopped.
+            let gradual =
+                (self.tolerated_lead.unwrap_or_else(|| self.lead())).limit(self.arrived());
+            let by_window = gradual.max(self.arrived() + self.window(allowance));
             let tighter = [pre_sync, self.strictness.backpressure_limit(self.arrived())];
             (tighter.into_iter().flatten())
                 .fold(by_window.max(self.slow_peer.least_limit()), u64::min)
         })
+    }
+
+    fn is_guest_held_to_window(&self, allowance: &SendAllowance) -> bool {
+        let must_keep_up = match self.standby {
+            Some(_) => (self.volume.backpressure()).is_granted_to(self.peer_tracker.peer()),
+            None => self.convergence.mode() == Mode::Converging,
+        };
+        let may_slow = must_keep_up && !allowance.is_background && !self.is_stalled;
+        may_slow && self.peer_tracker.backlog().is_mirroring()
+    }
+
+    fn note_lead(&mut self, allowance: &SendAllowance) {
+        let earlier = (self.tolerated_lead).filter(|_| self.lag_bytes() > self.window(allowance));
+        let is_held = self.is_guest_held_to_window(allowance);
+        self.tolerated_lead = is_held.then(|| earlier.unwrap_or_else(|| self.lead()));
+    }
+
+    /// Returns how far the guest's writes and the peer have got.
+    pub(crate) fn lead(&self) -> Lead {
+        Lead {
+            written: self.volume.backpressure().written(),
+            arrived: self.arrived(),
+        }
     }
 
     /// Returns how far the guest may run ahead of the peer. At a limited rate that is 150 ms of the

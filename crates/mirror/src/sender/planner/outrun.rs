@@ -17,7 +17,7 @@ use tidewater_volume::{Backlog, FrozenView, WriteOp};
 
 use super::in_flight::AckAction;
 use super::sync_wait::CONFIRMATION_TIMEOUT;
-use super::{Outbound, Preparation, SendAllowance, WINDOW_BYTES_MAX};
+use super::{Lead, Outbound, Preparation, SendAllowance, WINDOW_BYTES_MAX};
 use crate::protocol::message::Blocks;
 
 /// How a stream to a standby deals with a fast guest.
@@ -29,7 +29,7 @@ pub(super) struct Pace {
     /// Whether the stream applies backpressure for a sync standby.
     pub is_slowing: bool,
     /// How far the guest's writes and the standby had got when the stream last set no limit.
-    unlimited_at: (u64, u64),
+    unlimited_at: Lead,
     /// Whether backpressure has held a write for too long. It ends when the standby has caught up.
     is_too_slow: bool,
     sending: Option<Sending>,
@@ -106,7 +106,10 @@ impl Outbound {
         let pace = &mut standby.pace;
         pace.is_slowing = is_slowing;
         if !was_limiting {
-            pace.unlimited_at = (backpressure.written(), self.arrived_cost_bytes);
+            pace.unlimited_at = Lead {
+                written: backpressure.written(),
+                arrived: self.arrived_cost_bytes,
+            };
         }
         let has_overflowed = pace.was_mirroring && !backlog.is_mirroring();
         pace.is_outrun |= has_overflowed && standby.is_catching_up;
@@ -145,8 +148,12 @@ impl Outbound {
             return Some(limit);
         }
         // A guest that is far ahead is not stopped, but may write one byte for every two that arrive.
-        let (written, arrived) = self.standby.as_ref()?.pace.unlimited_at;
-        let gradual = written + self.arrived_cost_bytes.saturating_sub(arrived) / 2;
+        let gradual = self
+            .standby
+            .as_ref()?
+            .pace
+            .unlimited_at
+            .limit(self.arrived());
         (!self.is_stalled).then_some(limit.max(gradual))
     }
 

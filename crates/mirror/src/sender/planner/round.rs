@@ -43,6 +43,7 @@ impl Outbound {
             .filter(|_| self.standby.is_none());
         self.measure_first_pass(now);
         self.choose_mode(now, allowance);
+        self.note_lead(allowance);
         let allowance = &SendAllowance {
             frame_bytes: allowance.frame_bytes.min(self.slow_peer.frame_bytes()),
             compared_bytes_min: (allowance.compared_bytes_min).min(self.slow_peer.frame_bytes()),

@@ -10,7 +10,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{Outbound, STALL_TIMEOUT, SendAllowance};
+use super::{Lead, Outbound, STALL_TIMEOUT, SendAllowance};
 
 /// A guest is let go this long after its move has stopped being ready, so that the controllers hear of that first.
 const NOTICE_TIME: Duration = Duration::from_millis(100);
@@ -37,8 +37,8 @@ pub(super) enum Strictness {
     Loose,
     /// The agent has yet to let this stream slow the guest.
     Ungranted,
-    /// The guest is losing the lead that it had when it had `written` this much, of which some had `arrived`.
-    Tightening { written: u64, arrived: u64 },
+    /// The guest is losing this lead.
+    Tightening(Lead),
     /// Writes wait. Those up to `unawaited` may have been acknowledged without.
     Strict { unawaited: u64 },
     /// The move is no longer ready, and writes still wait.
@@ -55,9 +55,7 @@ impl Strictness {
     /// Returns the limit for `Backpressure::written`, now that the writes up to `arrived_now` have arrived.
     pub(super) fn backpressure_limit(self, arrived_now: u64) -> Option<u64> {
         match self {
-            Self::Tightening { written, arrived } => {
-                Some(written + arrived_now.saturating_sub(arrived) / 2)
-            }
+            Self::Tightening(lead) => Some(lead.limit(arrived_now)),
             _ => None,
         }
     }
@@ -123,11 +121,8 @@ impl Outbound {
             }
             // Its guest is held to its pace already, as far as it can be.
             _ if self.slow_peer.is_slow() => Strictness::Loose,
-            tightening @ Strictness::Tightening { .. } => tightening,
-            _ => Strictness::Tightening {
-                written: backpressure.written(),
-                arrived: self.arrived(),
-            },
+            tightening @ Strictness::Tightening(_) => tightening,
+            _ => Strictness::Tightening(self.lead()),
         };
     }
 
