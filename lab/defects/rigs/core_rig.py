@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 # A rig that was imported first may have made only a mount namespace, and the bridge below must never be the machine's.
-if not os.environ.get('DRIVE_INSIDE') or os.readlink('/proc/self/ns/net') == os.readlink('/proc/1/ns/net') and not os.environ.get('CORE_INSIDE'):
+if not os.environ.get('CORE_INSIDE'):
     os.execvpe('unshare', ['unshare', '-nm', '--propagation', 'private', 'sh', '-c', 'mount -t tmpfs -o size=3G none /dev/shm && ip link set lo up && exec "$@"', '-', sys.executable, '-Bu', *sys.argv], dict(os.environ, DRIVE_INSIDE='1', CORE_INSIDE='1'))
 import nbd
 
