@@ -288,6 +288,35 @@ fn a_move_is_ready_only_once_the_writes_that_did_not_wait_have_arrived() {
 }
 
 #[test]
+fn a_guest_that_is_far_beyond_its_window_may_write_one_byte_for_every_two_that_arrive() {
+    for is_standby in [false, true] {
+        let mut job = Move::open(16 * MIB, 0..0, is_standby);
+        job.allowance.bytes_per_second = None;
+        (0..5).for_each(|_| job.exchange());
+        write(&job.source, 0..8 * MIB);
+        let plan = |job: &mut Move| job.outbound.plan_frames(job.now, 0, &job.allowance);
+        plan(&mut job).unwrap();
+        assert_eq!(job.outbound.bytes_lacking() >= 8 * MIB, is_standby);
+
+        job.source.backpressure().grant(Some(CopyId(2)));
+        job.allowance.bytes_per_second = Some(1_000_000);
+        plan(&mut job).unwrap();
+        let before = job.outbound.arrived();
+        while job.outbound.arrived() == before {
+            job.outbound.next_item().unwrap();
+            job.outbound.sending(job.now);
+            job.outbound.applied(&Runs::new(), job.now).unwrap();
+        }
+        assert!(job.outbound.lag_bytes() > MIB);
+        let earned = (job.outbound.arrived() - before) / 2;
+        assert_eq!(
+            job.outbound.backpressure_limit(job.now, &job.allowance),
+            Some(job.source.backpressure().written() + earned)
+        );
+    }
+}
+
+#[test]
 fn a_silent_destination_ends_the_readiness_before_its_guest_is_let_go() {
     let mut job = Move::granted();
     assert!(job.hold());

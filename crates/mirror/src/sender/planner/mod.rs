@@ -442,7 +442,7 @@ impl Outbound {
     }
 
     /// Like [`Self::bytes_remaining`], with the writes that are queued for a standby. No window bounds those.
-    pub(crate) fn bytes_lacking(&self) -> u64 {
+    pub fn bytes_lacking(&self) -> u64 {
         let is_queueing = self.standby.is_some() && self.is_mirroring_whole_disk();
         self.bytes_remaining() + if is_queueing { self.lag_bytes() } else { 0 }
     }
