@@ -161,7 +161,7 @@ The harmless twin is the restore of the memory that was saved last, under that s
 
 The harmful twin is a guest that suspends to RAM after the loss and wakes. If no firmware opens a disk, both reset the device, start the same driver, and may make the same requests. So any rule gives both the same answer, and only failing the boot loses nothing.
 
-That proves nothing about a guest which had flushed everything, because such a guest has lost nothing whether it wakes or boots. Its errors are a trade. An agent can count the unflushed writes, and could keep that count in shared memory for its successor. One that had not restarted once served such a guest, and [that mechanism was removed](bugs/guest-that-sleeps-is-not-told-of-lost-writes.md) for one rule that an operator can predict.
+That proves nothing about a guest which had flushed everything, because such a guest has lost nothing whether it wakes or boots. It [is served](bugs/flushed-guest-gets-errors-after-its-reboot.md), unless its agent has restarted since its last flush, or it has had an error before its reset. That remainder is a trade, and is not proved.
 
 ## Review 965
 

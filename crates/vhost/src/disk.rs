@@ -98,6 +98,11 @@ pub trait Disk: Send + Sync + 'static {
         true
     }
 
+    /// Whether a flush has covered every write of the guest on `device`, so that the end of its write session has cost it nothing.
+    fn has_lost_nothing(&self, _device: &Self::Device) -> bool {
+        false
+    }
+
     /// Tells the disk that the guest has stopped with all its writes durable. `position` stands for its rings' indexes.
     /// The rings are marked as stopped only once the future has ended, so that no mark names a stop which was forgotten.
     fn note_stop(&self, _position: u64) -> impl Future<Output = ()> {

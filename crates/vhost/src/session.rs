@@ -348,8 +348,14 @@ impl<'a, D: Disk> Session<'a, D> {
                 return None;
             }
         };
-        let outcome = flushed.unwrap_or_else(|lost| mark_writes_lost(&self.setup(), &lost));
-        let is_durable = matches!(outcome, Outcome::Done(_));
+        let is_durable = match flushed {
+            Ok(outcome) => matches!(outcome, Outcome::Done(_)),
+            Err(_) if self.disk.has_lost_nothing(&device) => true,
+            Err(lost) => {
+                mark_writes_lost(&self.setup(), &lost);
+                false
+            }
+        };
         let started = (self.setup().rings.iter())
             .filter(|it| it.is_started())
             .count();

@@ -4,6 +4,7 @@ It must be served once firmware has opened one of its disks, or it has a new hyp
 
 It needs exports_rig.py and qemu_rig.py.
 
+    flushed          the agent does not restart, so it knows that the guest has lost nothing, and must serve it
     unflushed        the agent does not restart, and the guest has an unflushed write
     boot-disk        the same, and it has a second disk, which its firmware does open
     new-hypervisor   the guest is started anew in place of its reboot"""
@@ -29,7 +30,7 @@ def fsync(): return vm.run('dd if=/dev/zero of=/dev/vda count=0 conv=notrunc,fsy
 assert vm.run('exec 7</dev/vda') == 0
 write('old', 1); assert fsync() == 0; time.sleep(3)
 if 'unflushed' in rig.sys.argv or has_boot_disk: write('new', 9)
-else: site.restart('birch', signal.SIGTERM)
+elif 'flushed' not in rig.sys.argv: site.restart('birch', signal.SIGTERM)
 assert vm.run('dd if=/dev/vda of=/dev/null skip=80 count=1 iflag=direct status=none') == 0
 root = os.open(f'{rig.ROOT}/ash', os.O_RDONLY); site.daemons['ash'].send_signal(signal.SIGSTOP)
 fcntl.ioctl(root, 0x8004587d, struct.pack('I', 2)); os.close(root)  # EXT4_IOC_SHUTDOWN, which writes nothing more.

@@ -282,6 +282,11 @@ impl tidewater_vhost::Disk for Hypervisor {
         self.reliance().is_none_or(|it| it.allows(Epoch(since)))
     }
 
+    /// A start that may have lost flushed writes ends the attachment too.
+    fn has_lost_nothing(&self, device: &Self::Device) -> bool {
+        device.inner().is_flushed() && self.attachment().is_some_and(|it| it.is_holder())
+    }
+
     async fn note_stop(&self, position: u64) {
         self.note(|guest| guest.stop(position));
         self.disk.host.guest_list.await_kept().await;

@@ -112,6 +112,9 @@ pub(crate) struct OwnerProxy {
     questions: AtomicU64,
     /// Each write holds a reference to this until it has ended.
     writes: Arc<()>,
+    /// How many writes have begun, and how many had when a flush last covered them all. Nothing is known of earlier connections.
+    writes_begun: AtomicU64,
+    writes_flushed: AtomicU64,
     /// The owner when the guest connected.
     first_owner: CopyId,
     /// Logs only the first time that an owner forbids this connection.
@@ -224,6 +227,8 @@ impl OwnerProxy {
             asking: Default::default(),
             questions: 0.into(),
             writes: Arc::default(),
+            writes_begun: 1.into(),
+            writes_flushed: 0.into(),
             first_owner,
             forbidden_warning: Once::new(),
             route: None.into(),
@@ -340,6 +345,11 @@ impl OwnerProxy {
             Ok((_, PeerResponse::Rivalry(answer), _)) => Some(answer),
             _ => None,
         }
+    }
+
+    /// Whether a flush has covered every write that the guest has made.
+    pub(super) fn is_flushed(&self) -> bool {
+        self.writes_flushed.load(Ordering::SeqCst) == self.writes_begun.load(Ordering::SeqCst)
     }
 
     /// Accepts requests up to a larger size, which the owner must have reached.
@@ -855,6 +865,12 @@ impl BlockDevice for OwnerProxy {
         let (mut counted, mut asks_left) = (None, ASKS_MAX);
         let mut search = None;
         let _write = request.is_write().then(|| Arc::clone(&self.writes));
+        if request.is_write() {
+            self.writes_begun.fetch_add(1, Ordering::SeqCst);
+        }
+        let covered = (request == Request::Flush)
+            .then(|| self.writes_begun.load(Ordering::SeqCst))
+            .filter(|_| Arc::strong_count(&self.writes) == 1);
         let refusal = loop {
             let routed_at = ConnectionNumber(self.routed_at.load(Ordering::SeqCst));
             if let Some(guest) = self.plain_guest.get()
@@ -925,6 +941,9 @@ impl BlockDevice for OwnerProxy {
                 None | Some(Err(Error::MustDisconnect(_))) => may_have_landed |= route.is_some(),
                 Some(Err(refusal @ (Error::Fenced | Error::ReadOnly))) => break refusal,
                 Some(reply) => {
+                    if let Some(covered) = covered.filter(|_| reply.is_ok()) {
+                        self.writes_flushed.fetch_max(covered, Ordering::SeqCst);
+                    }
                     if reply.is_ok()
                         && self.plain_guest.get().is_some()
                         && (request.is_write() || matches!(request, Request::Read { .. }))
