@@ -165,7 +165,7 @@ That proves nothing about a guest which had flushed everything, because such a g
 
 ## Review 965
 
-The harmless twin is one client that opens a second connection, as NBD allows. TCP names no process, as in history 1.
+The harmless twin is one client that opens a second connection, as NBD allows. TCP names no process, as in history 1. A VM at another address [is kept out](bugs/two-machines-share-an-attachment.md).
 
 ## Review 966
 

@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::shared_attachment::TcpWriters;
 use crate::peer::handshake::Standing;
 use crate::request_stats::Stopwatch;
 
@@ -48,6 +49,7 @@ pub(crate) struct Group {
     /// The number of the newest connection from each relay's host, and of the newest that is no relay.
     newest_by_host: Mutex<HashMap<Option<HostName>, ConnectionNumber>>,
     newcomers: Mutex<Newcomers>,
+    pub(super) tcp_writers: Mutex<TcpWriters>,
     /// Whether a connection that is no relay has begun, and `newcomers` has yet to be told.
     has_local_newcomer: AtomicBool,
     /// One for each relay that was opened to send a write again, until that has ended. A new connection waits for
@@ -115,6 +117,7 @@ impl Connections {
                 write_ended: Notify::new(),
                 newest_by_host: Mutex::default(),
                 newcomers: Mutex::default(),
+                tcp_writers: Mutex::default(),
                 has_local_newcomer: false.into(),
                 retries: Mutex::default(),
                 session_number: next(&self.last_number).into(),

@@ -20,6 +20,7 @@ pub(crate) mod remote_clients;
 mod runs;
 pub(crate) mod seats;
 mod second_writers;
+mod shared_attachment;
 mod silence;
 mod snapshot;
 mod sockets;

@@ -25,6 +25,7 @@ use super::remote_clients::Listed;
 use super::runs::{Presence, Runs, Turned, identify};
 use super::seats::Answer;
 use super::second_writers::Queue;
+use super::shared_attachment::TcpSeat;
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
 use crate::copy::BackupError;
 use crate::export::frozen_view::FrozenDevice;
@@ -53,6 +54,8 @@ pub(crate) struct Export {
     listed: OnceLock<Option<Listed>>,
     /// Only the client of a plain export that can be written has one.
     caller: OnceLock<(Arc<Caller>, Farewell)>,
+    /// Only the client of an attachment on TCP has one.
+    tcp_seat: OnceLock<TcpSeat>,
     /// Whether the export's name stops working once writes may have been lost.
     names_write_session: bool,
     /// Whether each write must be durable before its reply. A client that reconnects by a name which always works
@@ -62,7 +65,8 @@ pub(crate) struct Export {
 
 impl Export {
     pub(super) fn caller(&self) -> Option<&Arc<Caller>> {
-        self.caller.get().map(|(caller, _)| caller)
+        let plain = self.caller.get().map(|(caller, _)| caller);
+        plain.or(self.tcp_seat.get().map(|it| &it.caller))
     }
 
     /// Whether every owner tells this client's connection from all others.
@@ -84,6 +88,12 @@ impl Export {
                 proxy.set_caller(Arc::clone(&caller));
                 Some(proxy.sibling())
             }
+            Kind::Follow(proxy) if self.presence.as_ref().is_some_and(Presence::is_remote) => {
+                let record = proxy.record();
+                let group = host.connections.group(record.id, proxy.requester());
+                let seat = TcpSeat::new(&host.context, record.name.clone(), group, caller);
+                return drop(self.tcp_seat.set(seat));
+            }
             Kind::Follow(_)
             | Kind::Frozen(_)
             | Kind::Backup(_)
@@ -98,6 +108,7 @@ impl Export {
     /// Asks what keeps the client from writing. Returns `None` if the owner cannot be asked just now.
     pub(super) async fn ask_owner(&self) -> Option<Answer> {
         match (&self.kind, self.caller()) {
+            _ if let Some(seat) = self.tcp_seat.get() => Some(seat.ask()),
             (Kind::Own(own), Some(caller)) => own.ask(&caller.connection.client),
             (Kind::Follow(proxy), _) => proxy.ask().await,
             _ => Some(None),
@@ -216,6 +227,7 @@ impl tidewater_nbd::Exports for Exports {
             presence,
             listed: OnceLock::new(),
             caller: OnceLock::new(),
+            tcp_seat: OnceLock::new(),
             names_write_session: write_session.is_some(),
             writes_through: false.into(),
         };
@@ -592,13 +604,14 @@ impl BlockDevice for Export {
         if let Request::Write { fua, .. } | Request::Zero { fua, .. } = &mut request {
             *fua |= self.writes_through.load(Ordering::Relaxed);
         }
+        (self.tcp_seat.get().filter(|_| request.is_write())).map_or(Ok(()), TcpSeat::admit)?;
         if let Some(presence) = &self.presence {
             presence.note_request(&request);
         }
         // The source of a migration flushes as it ends, which may be after it has been fenced.
         let is_flush = request == Request::Flush;
         let reply = on_any!(self, device => device.execute(request).await);
-        if !is_flush && matches!(reply, Err(Error::Fenced)) && self.caller().is_none() {
+        if !is_flush && matches!(reply, Err(Error::Fenced)) && self.caller.get().is_none() {
             *self.guest.lock() = GuestActivity::Failing;
         }
         reply

@@ -313,6 +313,11 @@ impl Presence {
         self.user.run
     }
 
+    /// Whether the client is on TCP.
+    pub(super) fn is_remote(&self) -> bool {
+        self.user.process == Process::Remote
+    }
+
     /// The name under which the connection's requests go to the owner.
     pub(super) fn requester(&self) -> Requester {
         Requester::Run(self.user.run)
