@@ -8,6 +8,6 @@ Date: 2027-01-10. Found by reading the history of a story, which had lost its co
 
 **Fix.** The agent again knows whether a flush has covered every write. Such a guest stops with all its writes durable even if the last flush fails, and then relies on no write session. That needs no guess about a boot, since a guest that wakes has lost nothing either.
 
-**Test.** `data_disk_gives_errors_after_its_reboot.py flushed`.
+**Test.** `data_disk_gives_errors_after_its_reboot.py flushed`. The case `loss` of `sleeping_guest_migrates.py` had a guest with nothing to lose, and now has an unflushed write.
 
 **Cost and remainder.** One atomic addition for each write. A new agent knows nothing until the guest's next flush. Keeping the count in the hypervisor's memory was rejected, because an agent of the previous release would write without raising it.

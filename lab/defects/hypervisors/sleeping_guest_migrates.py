@@ -16,7 +16,7 @@ from rigs.hypervisors import (
 )
 
 # isort: split
-from rigs import loopback
+from rigs import loopback, vguest
 from rigs.loopback import show, until
 
 
@@ -43,9 +43,19 @@ def loss() -> None:
     """Writes are lost while the guest runs. It then sleeps, and migrates twice."""
     create("cedar")
     vm = boot("ash", 1)
+    assert vm.guest.write(1) == vguest.OK, "the guest has no unflushed write"
     lose_writes()
     sleep(vm)
     expect_barred(migrate(migrate(vm, "birch"), "dogwood"), "a guest that has slept through two migrations")
+
+
+def loss_after_its_flush() -> None:
+    """The guest has flushed all its writes, so that loss is none of its own."""
+    create("cedar")
+    vm = boot("ash", 1)
+    lose_writes()
+    sleep(vm)
+    expect_served(migrate(vm, "birch"), "a guest that had flushed everything")
 
 
 def loss_with_a_silent_source() -> None:
@@ -94,5 +104,5 @@ def loss_in_its_sleep() -> None:
     expect_served(migrate(vm, "birch"), "a guest that had been flushed")
 
 
-CASES = (loss, loss_with_a_silent_source, refused_memory, boot_after_a_loss, loss_in_its_sleep)
+CASES = (loss, loss_after_its_flush, loss_with_a_silent_source, refused_memory, boot_after_a_loss, loss_in_its_sleep)
 play({case.__name__.replace("_", "-"): (case, VHOST) for case in CASES})

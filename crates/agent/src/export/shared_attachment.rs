@@ -33,7 +33,12 @@ pub(super) struct TcpSeat {
 }
 
 impl TcpSeat {
-    pub(super) fn new(context: &Arc<Context>, disk: DiskName, group: Arc<Group>, caller: Arc<Caller>) -> Self {
+    pub(super) fn new(
+        context: &Arc<Context>,
+        disk: DiskName,
+        group: Arc<Group>,
+        caller: Arc<Caller>,
+    ) -> Self {
         Self {
             caller,
             context: Arc::clone(context),
@@ -74,7 +79,10 @@ impl TcpSeat {
         let (client, period) = (&self.caller.connection.client, PlainPeriod::default());
         let rivalry = rule.rivalry(client, period, Ticket(fastrand::u64(..)), Instant::now());
         if let Some(first) = rule.seated().filter(|_| rivalry.is_taken) {
-            seated.iter().filter_map(Weak::upgrade).for_each(|it| it.watch());
+            seated
+                .iter()
+                .filter_map(Weak::upgrade)
+                .for_each(|it| it.watch());
             if (self.context.guests).note_second_writer(self.disk.clone(), first, client) {
                 self.context.report_due.notify_one();
             }
