@@ -18,6 +18,11 @@ Only the chosen ones were built, and none of their costs has been measured. The 
 | How do checksums reach a new drive? | The new image hashes what it is given, which a checked read has just returned. | Copying the table serves only a change of drive, and needs rounds of its own. |
 | Where does damage beyond its list go? | Into runs, which keep their checksums through a power cut. | A list without a limit is written whole at each settling. |
 
+## What it costs
+
+A commit takes no further sync. Each record of `sums.log` is written a second time into the page cache, and a disk with a log writes such records only as it settles.
+An evacuation to another host does the same, and nothing else. A change of drive hashes its data once more as it writes, no longer reads the whole image afterwards, and has up to five more syncs in its pause.
+
 ## What a power cut still hides
 
 A lone disk opens a whole region for a write, so a power cut costs that region its checksums. [The proof](limits.md#a-power-cut-hides-damage-in-open-blocks) covers only the blocks that were being written. These ways to close the rest were considered, and none was built.
