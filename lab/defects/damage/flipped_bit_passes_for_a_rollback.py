@@ -2,7 +2,8 @@
 The disk must come back, and only reads of that block may fail.
 
 With `control` the bit is in another block. With `busy` the guest writes elsewhere just before the power fails. An older image could look
-just like that, so the copy may be quarantined. The advised recovery must then give an error for that block, and have all the others."""
+just like that, so the copy may be quarantined. The advised recovery must then give an error for that block, and have all the others.
+With `busy strict` the quarantine is a defect too (P79)."""
 import sys
 
 from rigs.checksum_rig import *
@@ -20,4 +21,4 @@ if 'copy_quarantined' not in alerts():
 say(run('alerts').said[:300]); tw('disk recover db --as new --from ash')
 is_served = get('new', 4096, AT) is not None
 is_whole = get('new', AT, 0) == data[:AT] and get('new', 7 * MIB - 4096, AT + 4096) == data[AT + 4096:]
-verdict(is_served or not is_whole or 'busy' not in sys.argv, 'one flipped bit has quarantined the whole disk' + ', and the advised recovery serves the damage with no error' * is_served + ', and its recovery lacks sound blocks' * (not is_whole), 'the recovered disk fails only at the damaged block')
+verdict(is_served or not is_whole or 'busy' not in sys.argv or 'strict' in sys.argv, 'one flipped bit has quarantined the whole disk' + ', and the advised recovery serves the damage with no error' * is_served + ', and its recovery lacks sound blocks' * (not is_whole), 'the recovered disk fails only at the damaged block')

@@ -48,7 +48,10 @@ else:
     assert ctypes.CDLL(None).sync_file_range(device, ctypes.c_long(0), ctypes.c_long(0), 7) == 0
     os.close(device)
 ash['failing_flushes'] = damage != 'control'
-assert drive.flush(busy, 5) == (damage == 'control')
+is_confirmed = drive.flush(busy, 5)
+if is_confirmed and ash['failing_flushes']:  # The agent had synced that write by itself, so the drive has not been asked yet.
+    is_confirmed = drive.write(busy, 2, 0) and drive.flush(busy, 5)
+assert is_confirmed == (damage == 'control')
 began, ash['delay_micros'] = time.time(), 0
 if damage == 'gap':
     journal.wait()

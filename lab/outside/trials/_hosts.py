@@ -76,9 +76,9 @@ def end(disk, *guests):
 
 
 @contextlib.contextmanager
-def frail_host(disk, has_replayer=False):
+def frail_host(disk, has_replayer=False, kind=None):
     host = f'frail-{disk}'
-    device = drive.Drive(host, '320M', draw.choice(('ext4', 'xfs')))
+    device = drive.Drive(host, '320M', kind or draw.choice(('ext4', 'xfs')))
     systemd = has_replayer and units.of_agent(host)
     start(host)
     yield host, device, systemd

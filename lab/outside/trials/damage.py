@@ -22,9 +22,9 @@ def has_shut_itself_down(device, kernel_log):
     return 'log i/o error' in next((it for it in own if 'log i/o error' in it or 'user initiated shutdown' in it), '')
 
 
-def drive_stays_stopped(disk):
+def drive_stays_stopped(disk, kind='ext4'):
     "The replayer runs, but an operator keeps a file on the drive."
-    with frail_host(disk, has_replayer=True) as (host, device, systemd):
+    with frail_host(disk, has_replayer=True, kind=kind) as (host, device, systemd):
         guest, notes = busy(disk, host), Path(device.dir, 'notes.txt')
         guest.may_lose, guest.flush_share = True, 0.5
         drive.sh(f'echo mine > {notes}; sync -f {notes}')
@@ -53,6 +53,10 @@ def drive_stays_stopped(disk):
         if judge(208, image, 'the drive stays stopped after a reset'):
             guest.ledger.check(1, image, f'{disk} after a reset', only_flushed=True)
         end(disk, guest)
+
+
+def xfs_stays_stopped(disk):
+    drive_stays_stopped(disk, 'xfs')
 
 
 def sector_goes_bad(disk):
@@ -193,5 +197,5 @@ def stranger_opens_the_dashboard(disk):
     end(f'{disk}-secret')
 
 
-play([drive_stays_stopped, sector_goes_bad, own_file_meets_bad_sectors, lone_disk_is_damaged, older_image_is_put_back, backups_file_is_damaged, second_writer_comes,
+play([drive_stays_stopped, xfs_stays_stopped, sector_goes_bad, own_file_meets_bad_sectors, lone_disk_is_damaged, older_image_is_put_back, backups_file_is_damaged, second_writer_comes,
       stranger_opens_the_dashboard], keep_logs_and_clean)

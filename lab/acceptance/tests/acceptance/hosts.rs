@@ -65,6 +65,8 @@ fn neither_a_reboot_nor_growth_reseeds_a_standby() -> Result<()> {
             cluster.cli().wait_for_standby("db", StandbyState::Current)
         };
         pass_a_write()?;
+        // A standby is current before the checkpoint that ends its seeding has been saved. This waits for that.
+        cluster.operate("disk verify db")?;
 
         let grow = || cluster.operate("disk resize db --size 2T").map(drop);
         let upsets: [(&Node, &dyn Fn() -> Result<()>); 5] = [
