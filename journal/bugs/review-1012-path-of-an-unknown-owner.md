@@ -7,4 +7,4 @@ A record that is made from reports names an owner that does not exist, until a r
 Such an owner now has the path of the newest copy that its host reports as having owned the disk. If the host reports none, the path is empty, which means that it is not known.
 The same record has a size of 0, so the largest that any copy reports is shown instead.
 
-The story is `upgrades/file_in_place_is_not_listed.py`.
+Its story needed a running agent of version 11, and was retired with that.

@@ -30,7 +30,10 @@ def expect_all(when):
     if (found := parts()) != wanted: verdict(True, f'{when} these parts are right: {[a == b for a, b in zip(found, wanted)]}', '')
 
 ash.stop(); ash.drive.unmount(); ash.is_mounted, ash.binary = False, BIN
-old.terminate(); old.wait(); controller(BIN); ash.boot()
+await_('the finish', lambda: tw('upgrade finish --skip-down-hosts'))
+# After a restart of the controller, no standby would count as in sync until its owner's copy can be opened.
+if 'sync' not in sys.argv[1:]: old.terminate(); old.wait(); controller(BIN)
+ash.boot()
 if 'async' in sys.argv:
     await_('the alert', lambda: 'copy_error' in alerts())
     if until(lambda: path('db', 'ash') != file, 40): expect_all('beside an async standby')

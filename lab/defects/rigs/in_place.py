@@ -66,6 +66,10 @@ def upgrade_controllers() -> None:
         daemon.terminate()
         daemon.wait(UPGRADE_SECONDS)
         restart(daemon, CURRENT)
+        deadline = time.monotonic() + UPGRADE_SECONDS
+        while subprocess.run([CURRENT, "upgrade", "status"], env=daemon.restart[1]["env"], capture_output=True, check=False).returncode:
+            assert time.monotonic() < deadline, "the new controller does not answer"
+            time.sleep(0.1)
 
 
 def upgrade(tw: Callable[[str], Any]) -> None:

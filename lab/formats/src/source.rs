@@ -14,6 +14,8 @@ use crate::schema::{KEYS, Schema, Shape};
 const SENT: [&str; 2] = ["agent::", "mirror::"];
 /// Likewise for the types that only a host's files hold.
 const STORED: [&str; 2] = ["volume::", "agent::Label"];
+/// The types of an agent that are JSON, although their names begin like those.
+const AGENTS_JSON: [&str; 1] = ["agent::Ahead"];
 /// The types of the protocol that are also the whole value of a file.
 const ALSO_STORED: [&str; 2] = ["ownership::Attachments", "ownership::Provisioning"];
 /// The command line's own types are only printed.
@@ -59,7 +61,7 @@ impl Schemas {
         let all = BTreeMap::from_iter(shared.flat_map(|folder| read_crate(&folder)));
         let all = Schema(all);
         let is_local = |name: &str| STORED.iter().any(|it| name.starts_with(it));
-        let is_sent = |name: &str| SENT.iter().any(|it| name.starts_with(it)) && !is_local(name);
+        let is_sent = |name: &str| SENT.iter().any(|it| name.starts_with(it)) && !is_local(name) && !AGENTS_JSON.contains(&name);
         let sent = all.with_contents(is_sent);
         let stored = all.with_contents(|name| is_local(name) || ALSO_STORED.contains(&name));
 
