@@ -8,4 +8,4 @@ Date: 2027-01-10. Status: fixed. Found by a model, testing the upgrade from 7fea
 
 **Fix.** No running agent can have version 11 any more. No schema can see such a change, so CONTRIBUTING.md forbids it, and the story asks an agent of the last release.
 
-**Test.** The story, from b108e9c6.
+**Test.** The story, from b108e9c6. The same mistake between versions 12 and 13 has [its own](revert-trusts-an-older-agent.md).

@@ -13,6 +13,7 @@ use tidewater_ownership::{
     Change, CopyLocation, DiskId, DiskRecord, PlainClient, REVERT_ROOM_BYTES, Revert, RevertChange,
     RevertId, RevertRoom, RevertStage, Snapshot, halted_revert_advice,
 };
+use tidewater_version::Version;
 
 use crate::changes::random_id;
 use crate::disks::revise_within;
@@ -55,6 +56,16 @@ fn expect_possible(cluster: &Cluster, record: &DiskRecord, snapshot: &Snapshot) 
     let mut hosts = record.attachments.live().iter().map(|it| &it.host);
     if let Some(host) = hosts.find(|host| has_guest(cluster, record, host)) {
         return refuse(format!("a guest on {host} is using it. Stop that first"));
+    }
+    // Until then, an owner forgets a plain client as soon as the connection from that client's host has ended.
+    if cluster.catalog.cluster_version() < Version::ADDITIONS
+        && record.attachments.live().is_empty()
+    {
+        let host = &record.owner.host;
+        return refuse(format!(
+            "until `tidewater upgrade finish`, nothing shows whether a client of its plain exports could come back with an \
+             outdated cache. Make sure that each has ended, and then run `tidewater disk attach {disk} --host {host}`"
+        ));
     }
     if let Some(client) = plain_writer(cluster, record) {
         let host = &record.owner.host;

@@ -61,7 +61,11 @@ impl Schemas {
         let all = BTreeMap::from_iter(shared.flat_map(|folder| read_crate(&folder)));
         let all = Schema(all);
         let is_local = |name: &str| STORED.iter().any(|it| name.starts_with(it));
-        let is_sent = |name: &str| SENT.iter().any(|it| name.starts_with(it)) && !is_local(name) && !AGENTS_JSON.contains(&name);
+        let is_sent = |name: &str| {
+            SENT.iter().any(|it| name.starts_with(it))
+                && !is_local(name)
+                && !AGENTS_JSON.contains(&name)
+        };
         let sent = all.with_contents(is_sent);
         let stored = all.with_contents(|name| is_local(name) || ALSO_STORED.contains(&name));
 

@@ -8,7 +8,7 @@ macro_rules! on_both_registries {
         mod upgrading {$(
             #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
             async fn $story() {
-                let story = async { super::$story(crate::unfinished::start(stringify!($story)).await).await };
+                let story = async { super::$story(crate::unfinished::start(concat!(module_path!(), "::", stringify!($story))).await).await };
                 crate::cluster::patiently(story).await;
             }
         )+}

@@ -10,17 +10,19 @@ use tidewater_version::Addition;
 use crate::cluster::{Cluster, Kind, until};
 use crate::upgrades::{PREVIOUS, set_cluster_version};
 
-/// The stories that need a cluster of this version, such as those about what it adds. They begin just after the finish.
+/// The stories and whole modules that need a cluster of this version, such as those about what it adds. They begin just after the finish.
 const NEED_THE_FINISH: &[&str] = &[
+    "reverts",
+    "claims_that_are_too_large_together_win_one_by_one",
     "an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host",
     "only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again",
 ];
 
-pub(crate) async fn start(story: &str) -> Cluster {
+pub(crate) async fn start(path: &str) -> Cluster {
     let mut cluster = Cluster::without_hosts(Kind::Embedded, Security::insecure()).await;
     set_cluster_version(&cluster, PREVIOUS).await;
     cluster.replace_leader().await;
-    let needs_the_finish = NEED_THE_FINISH.contains(&story);
+    let needs_the_finish = path.split("::").any(|it| NEED_THE_FINISH.contains(&it));
     if !needs_the_finish {
         cluster.on_addition = fail;
         cluster.client = cluster.new_client(&cluster.security);
