@@ -12,4 +12,4 @@ A run of an earlier boot, or of an unreadable list, counts as having run on, eve
 
 **Test.** The tests in `agent/export/runs/guest_store.rs`, and the stories.
 
-**Cost.** Two syncs in the background for each change of the list. No format changes, except for one optional field.
+**Cost.** Two syncs in the background for each change of the list. A guest that was paused while its agent was restarted in order runs on only once the drive has taken the list. No format changes, except for one optional field.

@@ -161,10 +161,9 @@ impl Guest {
         self.last_stop = Some(LastStop::Passed(position));
     }
 
-    /// Notes that its agent serves nobody any more. Returns whether the guest stands at a stop.
-    pub fn seal(&mut self) -> bool {
+    /// Notes that its agent serves nobody any more.
+    pub fn seal(&mut self) {
         self.is_sealed = matches!(self.last_stop, Some(LastStop::At(_)));
-        self.is_sealed
     }
 
     /// Notes that another agent may serve it. Returns whether it was sealed.

@@ -293,7 +293,8 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     async fn outdate_stop(&self) {
-        self.disk.host.guest_list.await_kept().await;
+        let guests = &self.disk.host.guest_list;
+        guests.await_stops_outdated(self.disk.record().id).await;
     }
 
     fn note_passing(&self, position: u64) {

@@ -39,6 +39,12 @@ impl GuestList {
         self.store.await_kept().await;
     }
 
+    /// Waits until no later agent would take a guest of `disk` for stopped that has been noted to run.
+    pub(in crate::export) async fn await_stops_outdated(&self, disk: DiskId) {
+        self.store.await_kept().await;
+        self.store.await_unsealed(disk).await;
+    }
+
     /// Stores the list for the last time, as the agent exits.
     pub(crate) async fn seal(&self) {
         self.store.seal().await;

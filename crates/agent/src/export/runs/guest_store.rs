@@ -7,6 +7,7 @@
 //! A power cut may bring back a stop from which the guest has run on. So after a reboot a stop counts only if its hypervisor
 //! had also hung up, or if its agent had exited in order.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_api::agent::this_boot;
-use tidewater_ownership::{Guest, Guests};
+use tidewater_ownership::{DiskId, Guest, Guests};
 use tidewater_volume::storage::{Reserve, SharedNote};
 use tidewater_volume::unblock;
 use tokio::sync::watch;
@@ -37,6 +38,8 @@ pub(super) struct GuestStore {
     ahead: Mutex<Ahead>,
     progress: watch::Sender<Progress>,
     was_lost: bool,
+    /// The disks of the guests that the last agent has sealed.
+    sealed: BTreeSet<DiskId>,
 }
 
 /// What the note holds.
@@ -54,8 +57,8 @@ struct Progress {
     made: u64,
     kept: u64,
     durable: u64,
-    /// Until this many are durable, the file may say that no agent serves a stopped guest.
-    needed: u64,
+    /// Whether this agent has sealed the stopped guests.
+    is_over: bool,
 }
 
 fn digest(json: &[u8]) -> u64 {
@@ -86,14 +89,14 @@ impl GuestStore {
                 (Guests::default(), false, was_lost)
             }
         };
-        let mut was_sealed = false;
+        let mut sealed = BTreeSet::new();
         for guest in guests.all_mut() {
             match is_of_earlier_boot(guest.process) {
                 true => guest.lose_sight(),
-                false => was_sealed |= guest.unseal(),
+                false => sealed.extend(guest.unseal().then_some(guest.disk)),
             }
         }
-        let changes = u64::from(is_ahead || was_sealed);
+        let changes = u64::from(is_ahead || !sealed.is_empty());
         Self {
             path,
             note,
@@ -107,9 +110,10 @@ impl GuestStore {
                 made: changes,
                 kept: changes,
                 durable: 0,
-                needed: was_sealed.into(),
+                is_over: false,
             }),
             was_lost,
+            sealed,
         }
     }
 
@@ -148,17 +152,23 @@ impl GuestStore {
         if now.kept < now.made {
             tracing::warn!("a guest waits for the drive of --data, because /dev/shm has no room");
         }
-        let is_kept = |it: &Progress| it.kept >= now.made && it.durable >= it.needed;
+        let is_kept = |it: &Progress| it.kept >= now.made;
         self.progress.subscribe().wait_for(is_kept).await.ok();
+    }
+
+    /// Waits until the file cannot say of a guest of `disk` that no agent serves it.
+    pub(super) async fn await_unsealed(&self, disk: DiskId) {
+        let was_sealed = self.sealed.contains(&disk);
+        let is_unsealed = |it: &Progress| !it.is_over && (it.durable > 0 || !was_sealed);
+        self.progress.subscribe().wait_for(is_unsealed).await.ok();
     }
 
     /// Lets no stopped guest run on any more, and waits until the file says so. Its stop then counts after a reboot.
     pub(super) async fn seal(&self) {
+        self.progress.send_modify(|it| it.is_over = true);
         self.change(|guests| {
-            let sealed = Vec::from_iter(guests.all_mut().iter_mut().map(Guest::seal));
-            if sealed.contains(&true) {
-                self.progress.send_modify(|it| it.needed = u64::MAX);
-            }
+            let present = guests.all_mut().iter_mut().filter(|it| !it.has_left());
+            present.for_each(Guest::seal);
         });
         let made = self.progress.borrow().made;
         (self
