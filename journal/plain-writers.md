@@ -46,6 +46,8 @@ Each connection's agent says farewell until some owner has heard it. A goodbye o
 Only a reply that promises durability waits for the note. Holding the first write itself was the first plan, but a write that is only staged must not begin to depend on the drive. A client that reconnects by itself has all its writes made durable, so it is always covered.
 If the drive refuses the note, the client goes on, and the note is tried again. Its agent names the connection to every later owner, so a rival could get in only after a second fault, and the first client would then get errors unless that rival had already left.
 
+An owner that is rebuilt from its standby fetches the note with the image.
+
 Silence is no evidence, so a writer that is out of reach for 5 s is not forgotten but *ousted*. All its later requests fail. Each owner counts those 5 s anew.
 
 ## Handoffs in quick succession
@@ -63,4 +65,4 @@ No log of a failed play shows which of these it met.
 A connection costs one sync of a small file, and one handshake with each sync standby, at its first flush. Its end costs as much in the background. A handoff opens one more connection before its pause, if a plain client has ever written the disk.
 A rival waits 5 s for a writer whose agent is out of reach, where it waited 3 s or not at all.
 
-Two clients at one address both write. An owner that is rebuilt from its standby does not get the note back, so it knows only the writers that are still connected. Until `upgrade finish` no standby has the note. A guest therefore belongs on an attachment.
+Two clients at one address both write. Until `upgrade finish` no standby has the note. A guest therefore belongs on an attachment.

@@ -11,4 +11,4 @@ A connection to a stale copy took the disk when that returned. A client from bef
 
 **Test.** The model in `ownership/tests/plain_writer.rs`, and the stories.
 
-**Cost.** [The decision](../plain-writers.md#cost-and-remainder) has it. Protocol 13 gains three requests, and a copy gains the file `plain-writer`, which the previous release ignores.
+**Cost.** [The decision](../plain-writers.md#cost-and-remainder) has it. Protocol 13 gains four requests, and a copy gains the file `plain-writer`, which the previous release ignores.

@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use super::handle::LocalCopy;
 use crate::context::Backoff;
 use crate::export::seats::period;
-use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
+use crate::peer::handshake::{DialError, PeerRequest, PeerResponse, dial};
 
 /// The longest pause between two tries. It is a judgement, kept short because a client's flush may wait.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -250,6 +250,18 @@ impl LocalCopy {
         };
         let answer = dial(&self.context, to, &self.hello(to, request)).await;
         answer.map_or_else(|error| error.is_refusal() || error.is_forbidden(), |_| true)
+    }
+
+    /// Gives this copy, which is being rebuilt, the note of the `standby` that has fenced the former owner.
+    pub(super) async fn fetch_writer(&self, standby: &CopyLocation) -> Result<(), DialError> {
+        if self.context.has_version(Version::ADDITIONS) {
+            let hello = self.hello(standby, PeerRequest::WriterOf { from: self.id() });
+            if let (_, PeerResponse::Writer(note)) = dial(&self.context, standby, &hello).await? {
+                self.inherit_writer(Some(note), None);
+                self.await_writer_stored().await;
+            }
+        }
+        Ok(())
     }
 
     /// Takes what this replica's owner has sent. Returns false if that is too late.

@@ -103,6 +103,7 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
         return Err(ReadError::WrongPoint);
     }
     tracing::info!(from = %standby.host, "rebuilding the owner's copy");
+    copy.fetch_writer(standby).await?;
     let client = Client::over(connection);
     let volume = &copy.volume;
     // This erases what an earlier attempt fetched.

@@ -389,6 +389,17 @@ impl PeerAuthorizer {
                     false => PeerResponse::Refused("the copy does not serve just now".into()),
                 });
             }
+            PeerRequest::WriterOf { from } => {
+                let may_ask = |record: &DiskRecord| {
+                    is_owner(peer, record.owner.copy, record) && record.is_rebuilding(from)
+                };
+                return Err(match may_ask(&*self.record(&disk, may_ask).await?) {
+                    true => PeerResponse::Writer(copy.writers.rule.lock().note().clone()),
+                    false => {
+                        PeerResponse::Forbidden("the record asks for no such rebuilding".into())
+                    }
+                });
+            }
             PeerRequest::Writer {
                 from,
                 ref note,

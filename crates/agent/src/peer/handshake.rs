@@ -254,6 +254,11 @@ pub enum PeerRequest {
         /// Whether the response must wait until the note is durable.
         must_store: bool,
     },
+    /// A copy that is being rebuilt asks the standby who has written through the plain exports.
+    WriterOf {
+        /// The copy that is being rebuilt.
+        from: CopyId,
+    },
 }
 
 /// A connection to a plain export, as its host describes it to an owner.
@@ -371,6 +376,8 @@ pub enum PeerResponse {
         /// Whether another address waits for this client to go.
         has_rival: bool,
     },
+    /// The standby's note of who has written through the plain exports.
+    Writer(WriterNote),
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
@@ -610,6 +617,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | InheritWriter(..)
         | Farewell { .. }
         | Writer { .. }
+        | WriterOf { .. }
         | InheritTickets(_)
         | Snapshots { .. }
         | RetiredIsGuestRunning
