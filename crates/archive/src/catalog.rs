@@ -129,7 +129,7 @@ impl Archive {
     }
 
     /// A disk's points are in its own series, and in those of the VMs that it has belonged to.
-    async fn series_with(&self, subject: &BackupSubject) -> Result<Vec<(Series, Runs)>> {
+    pub(crate) async fn series_with(&self, subject: &BackupSubject) -> Result<Vec<(Series, Runs)>> {
         let names = match subject {
             BackupSubject::Disk(disk) => Series::all_with(&self.bucket, disk).await?,
             BackupSubject::Vm(_) => [Series::of(subject)?].into(),

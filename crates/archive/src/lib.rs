@@ -14,6 +14,7 @@ mod catalog;
 mod header;
 mod key;
 mod map;
+mod namesakes;
 mod point;
 mod prune;
 mod push;

@@ -77,6 +77,9 @@ impl Archive {
         let mut uploads = Vec::new();
         let restored = async {
             let (series, mut point) = self.find(&restore.of, restore.at).await?;
+            if restore.at != Some(point.at) {
+                self.expect_no_namesake(&restore.of, &point).await?;
+            }
             point.disks.sort_by_key(|it| Reverse(it.data_bytes()));
             place(cluster, restore, &point.disks, &mut uploads).await?;
             let fills =
