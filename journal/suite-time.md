@@ -93,6 +93,28 @@ The two causes for 93bec039 are inferred, because a story kept no daemon's log. 
 The tests of 93bec039 took 15:31 and 353 CPU minutes, while those two failures were being reproduced beside them. That is 11 minutes of 32 cores, and a clean build takes about 100 CPU minutes more.
 So 15 minutes from a clean clone would need every core to be busy for 94% of the time, while tests that have limits of time need idle cores.
 
+## Slack, on 2027-01-10
+
+Two runs of b108e9c6 from a clean clone had failed 7 and 16 tests, at a load of 160. A run of d97ce554 on another new machine took 18:45 and failed one of 3,953, `a_slow_link_gets_zstd`, while the load reached 355.
+So the aim of 15 minutes was given up. The heavy lane now has room for 18, the light one for 24, and three tests compute at once. A fleet counts as four.
+
+Slack must hide no bug, so each failure was traced too.
+
+| failure | cause | what was done |
+| --- | --- | --- |
+| An idle agent is down, in two tests of handoffs and three of common points | Starved threads hold the kernel's locks of sysfs and of all networks. 57 threads were once found waiting in `kernfs_fop_readdir`. The silent agent had just been restarted, and was listing `/sys/class/net` before its first report. | The tests of handoffs wait until it is up. Those of common points have only the slack, and their cause is inferred. |
+| A host "runs the only controller" | The product: the controller's addresses had not been found yet. | Fixed, with a story. |
+| A lone disk's log does not go | The product, by reading: a crash had left a log that nothing removed. | Fixed. |
+| A hung drive is not noticed | The product, by reading: its probe only wrote. | It reads too. |
+| `registries`, `mending` | Each test raced a report. | They wait for it. |
+| `lost_racks` | It polled for a state that lasts 0.3 s. | Its catch-up now stops halfway for good. |
+| `a_slow_link_gets_zstd` | On a starved core, zstd was slower than the test's link, so the product rightly chose less. | The link is slower. |
+| `failed_flush_drops_metadata.py gap` | With a delay of 3 s the agent has synced the write by itself, so the guest's flush needs no drive. That repeats at will, and the drive had failed no flush. | The story then writes again. |
+| `neither_a_reboot_nor_growth_reseeds_a_standby` | By reading, the owner stopped before the checkpoint that ends the seeding was saved, and sent that tail again. | The test waits for that checkpoint. |
+| The revoked controller's connection, torture's common point, a fill after a restart, ssh, and two tests that ran out of time | Not found. All passed alone. | They have only the slack. |
+
+The rigs' power cuts now erase the agent's files in shared memory. The 99 stories of fixed defects that cut power with a plain rig were played again, and all passed.
+
 ## What can still fail by chance
 
 The first run in the new queue found [a defect of rollouts](bugs/parted-standbys-stay-excused-after-a-rollout.md) that an idle machine hid.
