@@ -13,7 +13,6 @@ use crate::upgrades::{PREVIOUS, set_cluster_version};
 /// The stories and whole modules that need a cluster of this version, such as those about what it adds. They begin just after the finish.
 const NEED_THE_FINISH: &[&str] = &[
     "reverts",
-    "claims_that_are_too_large_together_win_one_by_one",
     "an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host",
     "only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again",
 ];
