@@ -84,10 +84,18 @@ impl FailOver {
         let loss = loss_seconds.map(|loss_seconds| AcceptLoss { loss_seconds });
         let Some(host) = &self.host else {
             let rack = self.rack.as_ref().expect("one of the two is required");
-            return match self.dry_run {
+            let mut answer = match self.dry_run {
                 true => client.plan_rack_failover(rack, &query).await,
                 false => client.start_rack_failover(rack, loss).await,
             };
+            if let Err(ClientError::Refused { message, .. }) = &mut answer
+                && message.contains("no such call")
+            {
+                *message = "the leading controller is of the previous release, which cannot fail a rack over as a whole. \
+                    Upgrade it, or give `failover --host` for each host"
+                    .to_owned();
+            }
+            return answer;
         };
         Ok(vec![match loss {
             _ if self.dry_run => client.plan_failover(host, &query).await?,

@@ -246,3 +246,13 @@ fn the_evacuated_host_may_be_upgraded_first_and_the_controller_last() -> Result<
 fn the_controller_may_be_upgraded_between_the_agents() -> Result<()> {
     upgrade_in_order(["cedar", "controller-0", "ash", "dogwood", "birch"])
 }
+
+#[test]
+fn an_older_leader_is_said_not_to_fail_a_rack_over() -> Result<()> {
+    run_scenario(old_cluster()?, |cluster| {
+        cluster.cli().install(&built_binary()?);
+        let refusal = cluster.refusal("failover --rack north --dry-run")?;
+        ensure!(refusal.contains("`failover --host`"), "{refusal}");
+        Ok(())
+    })
+}
