@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, DiskId};
+use tidewater_ownership::{CopyId, DiskId, DurableEpochs, Epoch};
 use tidewater_volume::storage::{Directory, LocalDirectory};
 use tidewater_volume::{CHECKSUM_FILES, IDENTITY_FILE, Identity, Migration, Volume, WriteOp};
 
@@ -21,6 +21,12 @@ fn a_copy_that_nobody_has_vouched_for_on_its_new_drive_keeps_its_checksums() {
         image: "image".into(),
     };
     let volume = Arc::new(Volume::create(Arc::clone(&from), &identity, 8192).unwrap());
+    let epochs = DurableEpochs {
+        won: Epoch(1),
+        asked: Epoch(1),
+        ..DurableEpochs::default()
+    };
+    volume.persist_epochs(epochs).unwrap();
     let (offset, data) = (0, vec![7; 8192].into());
     (volume.write_blocking(&WriteOp::Data { offset, data })).unwrap();
     let mut migration = Migration::begin(&volume, &to, &Arc::default(), 0).unwrap();
