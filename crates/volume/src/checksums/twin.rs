@@ -102,7 +102,8 @@ impl TwinReader {
         if twin.length()? > self.offset && shorten().is_err() {
             return remove_files(directory, &[TWIN_FILE]);
         }
-        writer.set_twin((reader.offset() >= self.offset && !self.has_used_twin).then_some(twin));
+        // A log that is shorter than its twin may have lost the proof of its last entry, so it is written anew too.
+        writer.set_twin((reader.offset() == self.offset && !self.has_used_twin).then_some(twin));
         Ok(())
     }
 }

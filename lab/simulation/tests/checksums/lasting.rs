@@ -119,7 +119,7 @@ fn a_restart_of_an_idle_disk_after_a_kill_costs_no_checksum() {
 #[test]
 fn read_errors_of_the_table_that_pass_cost_no_checksum() {
     seeds(0..30, || {
-        let mut host = Host::filled();
+        let host = Host::filled();
         if host.disk.open(Path::new("sums")).unwrap().is_none() {
             return;
         }
