@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_ownership::CopyId;
 use tidewater_simulation::{
@@ -123,6 +124,7 @@ fn read_errors_of_the_table_that_pass_cost_no_checksum() {
         if host.disk.open(Path::new("sums")).unwrap().is_none() {
             return;
         }
+        host.disk.set_unreadable_time(Duration::MAX);
         host.disk.spoil(Path::new("sums"), 0, BadSector::Unreadable);
         assert_eq!(host.failing_blocks(), [0_u64; 0]);
         host.disk.make_readable();
