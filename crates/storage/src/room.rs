@@ -192,7 +192,7 @@ impl Reserve {
             self.free_bytes()
                 .is_some_and(|it| it < self.headroom_bytes())
         };
-        while self.has_lent() && is_short() && self.relieve(0, Rank::Lasting) == Some(Relief::Freed)
+        while is_short() && self.has_lent() && self.relieve(0, Rank::Lasting) == Some(Relief::Freed)
         {
         }
     }

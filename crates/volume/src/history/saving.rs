@@ -427,8 +427,13 @@ impl History {
     /// Fails unless `attempt` may go on. Only a snapshot or a pin, which `is_at_stake`, may take the headroom, and only once
     /// all that is cheaper has given way.
     fn expect_room_for(&self, attempt: &Attempt, is_at_stake: bool) -> io::Result<()> {
-        if !is_at_stake || (!attempt.is_last_resort && self.reserve.has_lent()) {
-            return expect_room(&*self.directory, attempt.bytes);
+        match expect_room(&*self.directory, attempt.bytes) {
+            Ok(()) if !is_at_stake || self.reserve.is_whole() => return Ok(()),
+            // This asks every copy on the drive, so it comes last.
+            Err(error) if !is_at_stake || (!attempt.is_last_resort && self.reserve.has_lent()) => {
+                return Err(error);
+            }
+            _ => {}
         }
         let (held_bytes, wanted_bytes) = (self.reserve.held_bytes(), self.reserve.wanted_bytes());
         let may_spend = match attempt.room {

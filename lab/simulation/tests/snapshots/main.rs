@@ -1,5 +1,6 @@
 //! Replicas come to hold their owner's snapshots, while the guest writes, the streams lag, hosts crash and drives fail.
 
+mod full_standbys;
 mod reverts;
 mod shared_drive;
 
