@@ -20,17 +20,30 @@ const ROLLBACK_TARGETS: &str =
 const VM_TARGETS: &str =
     "vm-images=200,vm-images:from-exports=20,vm-moves=10,faults=20,power-cuts=4";
 
+const SNAPSHOT_TARGETS: &str =
+    "snapshots=30,snapshot-images=30,handoffs=40,faults=20,power-cuts=4,writes=10000";
+
 const FAILOVER_TARGETS: &str = "failovers=5,mendings=1,scrubs=10,faults=15,writes=10000";
 
 const ROLLOUT_TARGETS: &str = "patches=4,rollouts=1,handoffs=5,faults=10,writes=10000";
 
 fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> {
+    promises_hold_with(mix, registry, tls, false)
+}
+
+fn promises_hold_with(
+    mix: Mix,
+    registry: Registry,
+    tls: bool,
+    snapshots: bool,
+) -> anyhow::Result<()> {
     if !have_root() {
         return Ok(());
     }
     let seed = fastrand::u32(..).into();
     println!("seed {seed}");
     let targets = match mix {
+        _ if snapshots => SNAPSHOT_TARGETS,
         Mix::Usual | Mix::Caches | Mix::Flips => TARGETS,
         Mix::Rollbacks => ROLLBACK_TARGETS,
         Mix::Failovers => FAILOVER_TARGETS,
@@ -45,7 +58,7 @@ fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> 
         registries: vec![registry],
         tls,
         second_drives: false,
-        snapshots: false,
+        snapshots,
         slow_registry: false,
         // On a shared drive, other programs stall the registry's syncs. That is a fault which no history records.
         under: "/dev/shm".into(),
@@ -69,6 +82,11 @@ fn promises_hold_under_faults_with_the_embedded_registry_and_tls() -> anyhow::Re
 #[test]
 fn promises_hold_under_faults_with_etcd() -> anyhow::Result<()> {
     promises_hold(Mix::Usual, Registry::Etcd, false)
+}
+
+#[test]
+fn promises_hold_under_faults_while_tenants_take_snapshots() -> anyhow::Result<()> {
+    promises_hold_with(Mix::Usual, Registry::Embedded, false, true)
 }
 
 #[test]

@@ -90,7 +90,12 @@ impl Standby {
             None => (self.group().open_one(self.volume.identity().disk, 0)).unwrap(),
         };
         for (view, byte) in [(newest_view, newest), (kept.expect("it is kept"), 1)] {
-            assert!(view.read(0..SIZE_BYTES).unwrap().iter().all(|it| *it == byte));
+            assert!(
+                view.read(0..SIZE_BYTES)
+                    .unwrap()
+                    .iter()
+                    .all(|it| *it == byte)
+            );
         }
     }
 }
