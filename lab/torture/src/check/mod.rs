@@ -91,7 +91,7 @@ pub fn check(history: &History) -> Vec<Violation> {
 /// Checks that a `follow/` guest sees no error and no reconnect while there is no fault, whatever is
 /// moved. The same holds for the guest of a live attachment.
 ///
-/// A plain write may be refused while the disk may be attached. The refusal may be an I/O error only
+/// A plain write may be refused if the disk may have been attached since its connection was opened. The refusal may be an I/O error only
 /// if a handoff may have cut off a first try of the write, since that try may have landed.
 fn check_calms(
     history: &History,
@@ -107,14 +107,18 @@ fn check_calms(
     {
         let mut last_success = None;
         for request in &connection.requests {
+            let since_opening = Span {
+                start: connection.span.start,
+                ..request.span
+            };
             let is_excused = || match attachments.of(connection) {
                 Some(attachment) => !attachment.is_live(request.span),
                 None => match (&request.action, request.answer) {
                     (Action::Write { .. }, Answer::Error(EPERM)) => {
-                        attachments.may_be_attached(request.span)
+                        attachments.may_be_attached(since_opening)
                     }
                     (Action::Write { .. }, Answer::Error(EIO)) => {
-                        attachments.may_be_attached(request.span)
+                        attachments.may_be_attached(since_opening)
                             && may_have_met_a_handoff(connection, request, handoffs)
                     }
                     _ => false,

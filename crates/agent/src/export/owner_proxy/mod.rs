@@ -106,6 +106,8 @@ pub(crate) struct OwnerProxy {
     is_served: AtomicBool,
     /// Whether a plain write is likely to be refused, because the last one was, or the disk was attached when the guest came.
     expects_refusal: AtomicBool,
+    /// Whether an owner has refused a plain client's writes for good. One that was still sent could lose its answer, and get EIO.
+    is_barred: AtomicBool,
     /// Held by the write that asks the owner whether that is still so. It has the number of the last question to which the owner said yes.
     asking: tokio::sync::Mutex<u64>,
     /// How many of those questions have been begun.
@@ -224,6 +226,7 @@ impl OwnerProxy {
             known_to: None.into(),
             is_served: false.into(),
             expects_refusal: is_attached.into(),
+            is_barred: false.into(),
             asking: Default::default(),
             questions: 0.into(),
             writes: Arc::default(),
@@ -860,6 +863,9 @@ impl BlockDevice for OwnerProxy {
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         let gone = || must_disconnect("the guest has gone");
         let requester = self.requester;
+        if request.is_write() && self.is_barred.load(Ordering::Relaxed) {
+            return Err(Error::Fenced);
+        }
         let mut route = self.route.lock().clone();
         let mut may_have_landed = false;
         let (mut counted, mut asks_left) = (None, ASKS_MAX);
@@ -968,6 +974,8 @@ impl BlockDevice for OwnerProxy {
             }
         };
         (self.expects_refusal).fetch_or(refusal == Error::ReadOnly, Ordering::Relaxed);
+        let is_barred = refusal == Error::Fenced && requester == Requester::Plain;
+        self.is_barred.fetch_or(is_barred, Ordering::Relaxed);
         Err(if may_have_landed && request.is_write() {
             unsure(refusal)
         } else {

@@ -286,7 +286,7 @@ fn a_live_attachment_is_neither_replaced_nor_disturbed() {
 }
 
 #[test]
-fn a_plain_write_may_be_refused_in_a_calm_only_while_an_attachment_may_exist() {
+fn a_plain_write_may_be_refused_in_a_calm_only_if_its_connection_may_have_met_an_attachment() {
     let fail_after = |error, commands: fn(&mut Scenario)| {
         breaches(|scenario| {
             scenario.history.calms.push(Span {
@@ -323,7 +323,18 @@ fn a_plain_write_may_be_refused_in_a_calm_only_while_an_attachment_may_exist() {
         scenario.attach("birch", Force, 2);
         scenario.detach("birch", Outcome::Done);
     };
-    assert_eq!(fail_after(EPERM, attach_and_detach), [GuestDisturbed]);
+    assert_eq!(fail_after(EPERM, attach_and_detach), []);
+    let fail_on_a_later_connection = |scenario: &mut Scenario| {
+        scenario.attach("ash", Exclusive, 1);
+        scenario.detach("ash", Outcome::Done);
+        let later = scenario.open("ash", crate::history::Export::Follow);
+        scenario.write(later, 1, Stamp(3));
+        scenario.write(later, 1, Stamp(4)).answer = Answer::Error(EPERM);
+    };
+    assert_eq!(
+        fail_after(EPERM, fail_on_a_later_connection),
+        [GuestDisturbed]
+    );
     let detach_one_of_two = |scenario: &mut Scenario| {
         scenario.attach("ash", Exclusive, 1);
         scenario.attach("birch", Successor, 2);
