@@ -1,6 +1,6 @@
-# A tenant's attachment during a task holds up a drain
+# A tenant's attachment during a task held up a drain
 
-Date: 2027-01-09. Found by independent testing of the clients. Status: open.
+Date: 2027-01-10. Found by: a model, testing the clients. Status: fixed.
 
 ## How it showed
 
@@ -8,12 +8,18 @@ A tenant made an attachment in Cinder alone, and named a host of its choice, whi
 
 ## Cause
 
-`_wants` in `connections.py` takes a server's build, or any task of it, as a sign that Nova has asked for the attachment.
+`_wants` in `connections.py` took a server's build, or any task of it, as a sign that Nova had asked for the attachment.
 
-## Why it is not fixed
+## Fix
 
-No fix was tried. A list of tasks would not do, because a tenant can begin a resize too, and Nova's driver itself attaches during a reboot. The driver needs to know that the request carried Nova's service token.
+In those cases the connector must now be signed. nova-compute signs the server's id with its host's `nova` certificate, and Cinder's driver checks that against the cluster's authority.
 
-## Tests
+A list of tasks would not do, because a tenant can begin a resize too. Nova's service token does not reach a driver in cinder-volume.
 
-`tenants_attachment_during_a_task_holds_up_a_drain.py` and `tenants_attachment_to_a_new_server_holds_up_a_drain.py` are expected to fail.
+## Test
+
+The stories.
+
+## Cost
+
+The package must be upgraded on the compute hosts before cinder-volume. Each of Nova's connectors grows by about a kilobyte.

@@ -261,6 +261,9 @@ pub struct Report {
     pub health: Health,
     /// Guest connections to this host, by disk.
     pub guests: BTreeMap<DiskName, u32>,
+    /// How many of those connections are not to the disk itself, but to a snapshot, a backup or an upload.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tools: BTreeMap<DiskName, u32>,
     /// The disks that have a guest on this host which gets only errors.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub failing_guests: BTreeSet<DiskName>,

@@ -55,6 +55,10 @@ pub async fn run_hook<E: ToString>(
     let (host, vm) = (&config.host, &config.domain);
     let refused = |why: String| HookError::Refused(vm.clone(), why);
     let connect = || connect().map_err(|why| why.to_string());
+    // Any refusal is followed by `stopped`, which removes the evidence.
+    if config.operation == "prepare" {
+        bypass::note_unseen_change(host, vm).map_err(refused)?;
+    }
     let done = match (config.operation.as_str(), REFUSAL.read(xml)) {
         ("prepare", Some(message)) => {
             hook_check::note_call(host, vm);
@@ -397,6 +401,15 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_refused_start_on_nbd_does_not_pass_for_a_guest_that_is_back_on_its_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        hook(&directory, "stopped", ON_OVERLAY).await;
+        hook(&directory, "stopped", ON_NBD).await;
+        let refusal = hook(&directory, "prepare", ON_VHOST_USER).await;
+        assert!(refusal.contains("web-vda lacks"), "{refusal}");
+    }
+
+    #[tokio::test]
     async fn an_overlay_is_not_to_be_copied_once_its_vm_has_gone_on_without_it() {
         let directory = tempfile::tempdir().unwrap();
         hook(&directory, "stopped", ON_OVERLAY).await;
@@ -412,6 +425,7 @@ mod tests {
     async fn a_guest_whose_overlay_was_committed_boots() {
         let directory = tempfile::tempdir().unwrap();
         hook(&directory, "stopped", ON_OVERLAY).await;
+        lives::note_start(&host(&directory), "web");
         hook(&directory, "stopped", ON_NBD).await;
         let refusal = hook(&directory, "prepare", ON_VHOST_USER).await;
         assert!(refusal.contains("the controllers are asked"), "{refusal}");

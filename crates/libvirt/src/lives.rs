@@ -30,6 +30,11 @@ pub(crate) fn note_guest(host: &Host, vm: &str) {
     }
 }
 
+/// Whether `vm` has got as far as a hypervisor, and has not been released since. A refused start does not.
+pub(crate) fn has_started(host: &Host, vm: &str) -> bool {
+    host.run_dir.join(DIRECTORY).join(vm).exists() || ends::hypervisor(vm).is_some()
+}
+
 /// Notes that libvirt has released `vm`. It also does so after a start that has failed, which changes nothing.
 pub(crate) fn note_end(host: &Host, vm: &str) {
     let of_this_boot = host.run_dir.join(DIRECTORY).join(vm);

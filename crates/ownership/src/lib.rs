@@ -95,7 +95,7 @@ pub use roll_call::{
 };
 pub use rules::Applied;
 pub use runs::{InvalidRunName, Process, RunId, RunName};
-pub use serial::{with_former_serial, with_own_serial};
+pub use serial::{has_borrowed_end, with_former_serial, with_own_serial};
 pub use snapshots::{SNAPSHOTS_MAX, Snapshot, SnapshotChange, SnapshotReport, Snapshots};
 pub use tail::TailTrust;
 pub use write_session::{InvalidWriteSession, WriteSession};

@@ -58,7 +58,7 @@ impl RunId {
 /// Identifies one run among those of all disks. It is written like `9f2c41ab-3-5`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RunName {
-    /// The last 32 bits of the disk's id, which distinguish it from a later disk of the same name.
+    /// 32 bits from the disk's id, which distinguish it from a later disk of the same name.
     pub disk: u32,
     /// The run of that disk.
     pub run: RunId,
@@ -72,9 +72,8 @@ pub struct InvalidRunName;
 impl DiskRecord {
     /// Returns the name of one of this disk's runs.
     pub fn run_name(&self, run: RunId) -> RunName {
-        let [.., a, b, c, d] = *self.id.as_bytes();
         RunName {
-            disk: u32::from_be_bytes([a, b, c, d]),
+            disk: self.tag(),
             run,
         }
     }

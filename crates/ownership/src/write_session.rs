@@ -16,7 +16,7 @@ use crate::record::DiskRecord;
 pub struct WriteSession {
     /// The epoch in which the session began.
     pub since: Epoch,
-    /// The last 32 bits of the disk's id, which distinguish it from a later disk of the same name.
+    /// 32 bits from the disk's id, which distinguish it from a later disk of the same name.
     pub disk: u64,
 }
 
@@ -28,10 +28,9 @@ pub struct InvalidWriteSession;
 impl DiskRecord {
     /// Returns the disk's current write session.
     pub fn write_session(&self) -> WriteSession {
-        let disk = self.id.as_u64_pair().1 & u64::from(u32::MAX);
         WriteSession {
             since: self.no_loss_since,
-            disk,
+            disk: self.tag().into(),
         }
     }
 

@@ -7,7 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::RegistryMark;
 use tidewater_cluster::store::{
     self, Entry, FailoverEntry, HomesEntry, Intent, MoveEntry, RegistryUpdate, RequestEntry,
-    ScrubEntry, Tombstone,
+    ScrubEntry, Tombstone, VmEntry,
 };
 use tidewater_cluster::{Cluster, clock};
 use tidewater_registry::Transaction;
@@ -120,9 +120,24 @@ pub fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdat
     let unused = (catalog.rules.vms()).filter(|vm| catalog.of_vm(vm).next().is_none());
     updates.extend(unused.map(|vm| store::forget_rules(catalog, cluster.new_update(), vm)));
     // A host that reports does this for its own machines at once.
-    let diskless = (catalog.machines.all()).filter(|(vm, _)| catalog.of_vm(vm).next().is_none());
+    let diskless = (catalog.machines.all()).filter(|(vm, entry)| {
+        catalog.of_vm(vm).next().is_none() && !may_be_restored(cluster, entry, keep)
+    });
     updates.extend(diskless.map(|(vm, _)| vms::forget_machine(cluster, vm)));
     updates
+}
+
+/// Whether the registry may have a machine's only definition, and its disks have lately been deleted. A restore from an
+/// archive needs their names, so that is how a lost host's VM begins to come back.
+fn may_be_restored(cluster: &Cluster, machine: &VmEntry, keep: SignedDuration) -> bool {
+    let catalog = cluster.catalog;
+    let is_lately_deleted = |disk| {
+        catalog.disks.get(disk).is_some_and(|it| it.deleted)
+            || (catalog.tombstones.get(disk)).is_some_and(|it| clock::age(it.at) <= keep)
+    };
+    machine.definition.is_some()
+        && !cluster.is_up(&machine.host)
+        && machine.disks.iter().any(is_lately_deleted)
 }
 
 /// Deletes the entries in as few transactions as fit. One operation of each is taken by the head

@@ -19,7 +19,7 @@ use crate::changes::random_id;
 use crate::disks::revise_within;
 use crate::facts::guests::has_guest;
 use crate::facts::snapshots::holders;
-use crate::{capacity, checks};
+use crate::{capacity, checks, vms};
 
 /// An order to revert, and its disks.
 pub type Ordered = (RevertId, Vec<DiskId>);
@@ -73,6 +73,13 @@ fn expect_possible(cluster: &Cluster, record: &DiskRecord, snapshot: &Snapshot) 
             "{client} has written through a plain export, and has not closed its connection. It could come back with an \
              outdated cache. Make sure that it has ended, and then run `tidewater disk attach {disk} --host {host}`"
         ));
+    }
+    let machine = (record.vm.as_ref()).and_then(|vm| cluster.catalog.machines.get(vm));
+    if machine.is_some_and(|it| it.is_novas() && it.migration.is_some()) {
+        return refuse("Nova is migrating its server. Try again when that has ended".to_owned());
+    }
+    if let Some(why) = vms::why_guest_differs(cluster, record) {
+        return refuse(why);
     }
     if capacity::spare_bytes(cluster, &record.owner).is_some_and(|it| it < REVERT_ROOM_BYTES) {
         let host = &record.owner.host;

@@ -41,7 +41,7 @@ class UnavailableError(TidewaterError):
     """The request may or may not have taken effect."""
 
 
-def _identity(certificate: x509.Certificate) -> tuple[str, str]:
+def identity(certificate: x509.Certificate) -> tuple[str, str]:
     """The role and the name in a certificate."""
 
     def field(oid: x509.ObjectIdentifier) -> str:
@@ -60,7 +60,7 @@ class Client:
         self._controllers = [it.removeprefix("https://").rstrip("/") for it in controllers]
         self._preferred = 0
         self.tls = Path(tls)
-        own_role, own_name = _identity(x509.load_pem_x509_certificate((self.tls / "client-cert.pem").read_bytes()))
+        own_role, own_name = identity(x509.load_pem_x509_certificate((self.tls / "client-cert.pem").read_bytes()))
         if own_role != role or name not in (None, own_name):
             raise TidewaterError(
                 f"{tls} has the certificate of {own_role} {own_name}. "
@@ -145,7 +145,7 @@ class Client:
         connection = http.client.HTTPSConnection(address, timeout=CONNECT_SECONDS, context=context)
         connection.auto_open = 0
         connection.connect()
-        role, name = _identity(x509.load_der_x509_certificate(connection.sock.getpeercert(binary_form=True) or b""))
+        role, name = identity(x509.load_der_x509_certificate(connection.sock.getpeercert(binary_form=True) or b""))
         if role != "controller":
             connection.close()
             raise ConnectionError(f"the server is {role} {name}, and not a controller")

@@ -17,7 +17,7 @@ from nova.virt.libvirt.driver import LibvirtDriver
 from nova.virt.libvirt.guest import Guest
 from oslo_config import cfg
 
-from . import domain, nova_names, reattachment, recovery
+from . import domain, nova_names, reattachment, recovery, signatures
 from .client import Client, Json, TidewaterError
 from .handovers import Handovers
 from .leftovers import Leftovers
@@ -60,6 +60,10 @@ class Driver(LibvirtDriver):
             arguments = self.virtapi._compute, self._handovers, self._notes, server
             threading.Thread(target=recovery.conclude, args=arguments, daemon=True).start()
 
+    def get_volume_connector(self, instance: objects.Instance) -> Json:
+        connector: Json = super().get_volume_connector(instance)
+        return connector | signatures.sign(self._client.tls, instance.uuid)
+
     def _get_volume_driver(self, connection_info: Json) -> Any:
         if domain.is_ours(connection_info):
             return domain.VolumeDriver(self._host, is_block_dev=False)
@@ -98,6 +102,7 @@ class Driver(LibvirtDriver):
             # The guest is untouched, so the server keeps its state.
             raise exception.InstanceFaultRollback(error) from error
         super().suspend(context, instance)
+        self._handovers.after_save(instance.uuid)
 
     def resume(self, context: Context, instance: objects.Instance, *args: Any, **kwargs: Any) -> None:
         """Leaves the server suspended, with its memory, if that memory could not be restored."""

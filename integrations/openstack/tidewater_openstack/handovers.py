@@ -44,7 +44,15 @@ class Handovers:
         self._notes.write(server, Note.MIGRATING, parts)
 
     def before_save(self, server: str, disks: list[str]) -> None:
+        self._notes.write(server, Note.ENDED, None)
         self._notes.write(server, Note.SAVED, {name: self._held(name)["holder"]["run"] for name in disks})
+
+    def after_save(self, server: str) -> None:
+        """Notes the names that the runs have now that they have ended. Those outlast a tool's look at a volume."""
+        runs = self._notes.read(server, Note.SAVED) or {}
+        # The memory has been saved, so this must not fail. The restore asks for any name that is missing.
+        with contextlib.suppress(TidewaterError, OSError):
+            self._notes.write(server, Note.ENDED, {run: self._ended_name(name, run, 0) for name, run in runs.items()})
 
     def has_saved_memory(self, server: str) -> bool:
         """Whether libvirt has saved memory of a server with volumes, which is not being destroyed."""
@@ -56,8 +64,9 @@ class Handovers:
         """Surrounds the start of a QEMU, which restores the server's memory if libvirt has saved any."""
         domain = self._domain(server)
         if disks and domain is not None and domain.hasManagedSaveImage():
-            runs = self._notes.read(server, Note.SAVED) or {}
-            self._notes.write(server, Note.RESTORING, [self._resume(it, runs.get(it), patience) for it in disks])
+            runs, ended = (self._notes.read(server, it) or {} for it in (Note.SAVED, Note.ENDED))
+            parts = [self._resume(it, runs.get(it), ended.get(runs.get(it)), patience) for it in disks]
+            self._notes.write(server, Note.RESTORING, parts)
             yield
             # A handover uses the memory up, so it is only for a guest that runs.
             if self._is_due(server, Note.RESTORING):
@@ -153,14 +162,16 @@ class Handovers:
             raise ConflictError(f"the volume {name} is held by {holder}, and not by {self._host}")
         return disk
 
-    def _resume(self, name: str, run: str | None, patience: float) -> dict[str, Any]:
+    def _resume(self, name: str, run: str | None, ended: str | None, patience: float) -> dict[str, Any]:
         if run is None:
             raise TidewaterError(f"nothing shows that the saved memory matches the volume {name}. Reboot the server")
-        ended = self._ended_name(name, run, patience)
+        ended = ended or self._ended_name(name, run, patience)
         # The run's own name makes the controller say why the memory is refused.
         query = {"mode": "successor"} | ({"ended_run": ended} if ended else {"resume": run})
         successor = self._client.call("PUT", f"disks/{name}/attachments/{self._host}", query=query, patience=patience)
-        return {"disk": name, "from": run, "to": successor["attachment"]}
+        # A look may have had a later run. The holder gets no further one while it has this successor.
+        holder = self._client.call("GET", f"disks/{name}", patience=patience).get("holder") or {}
+        return {"disk": name, "from": holder.get("run", run), "to": successor["attachment"]}
 
     def _ended_name(self, name: str, run: str, patience: float) -> str | None:
         """The name that `run` has once it has ended. libvirt has ended QEMU with its save, so that memory is its last."""

@@ -12,6 +12,8 @@ class Note(StrEnum):
 
     # The run of each disk from which its memory was saved.
     SAVED = "saved"
+    # The name that each of those runs had once it had ended.
+    ENDED = "ended"
     # The handovers that are due if its migration succeeds, or if its memory is restored.
     MIGRATING = "migrating"
     RESTORING = "restoring"

@@ -18,6 +18,7 @@ METHODS = {
         "check_can_live_migrate_source": "context instance",
         "destroy": "context instance",
         "extend_volume": "context connection_info",
+        "get_volume_connector": "instance",
         "init_host": "host",
         "live_migration": "context instance dest post_method recover_method block_migration migrate_data",
         "post_live_migration": "context instance",

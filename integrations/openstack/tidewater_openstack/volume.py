@@ -167,7 +167,7 @@ class Driver(driver.VolumeDriver):
         host, path = connector["host"], f"disks/{volume.id}"
         with self._agreement.changing(volume):
             records = connections.records_of(volume)
-            server = connections.server_for(volume, records, host)
+            server = connections.server_for(volume, records, connector, self._client.tls)
             if not self._is_up(host):
                 raise ConflictError(f"the agent on {host} is down")
             disk = self._client.disk(volume.id)

@@ -19,6 +19,8 @@ def parse(extra_specs: dict[str, str], qos_specs: dict[str, str]) -> Settings:
     for key in extra_specs:
         if key.strip().lower().startswith("tidewater:") and key != STANDBY:
             raise ValueError(f"Tidewater knows no property {key!r}. Its only one is {STANDBY}")
+    if "thick" in extra_specs.get("provisioning:type", "").lower():
+        raise ValueError("Tidewater's volumes are thin, so provisioning:type cannot be thick")
     standby = extra_specs.get(STANDBY, "none").strip().lower()
     if standby not in ("sync", "async", "none"):
         raise ValueError(f"{STANDBY} must be sync, async or none, and not {standby!r}")

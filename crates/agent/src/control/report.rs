@@ -283,7 +283,7 @@ impl Reporter {
         host.guest_list.refresh(host);
         // A guest that returns meanwhile is then in both lists, and never in neither.
         let absent_guests = host.old_list.absent(host);
-        let (guests, foreign_disks) = host.guests(&known);
+        let guests = host.guests(&known);
         // A fence that comes meanwhile then shows in `fenced_guests`.
         let attachments = host.attachment_numbers();
         let mut report = Report {
@@ -314,8 +314,9 @@ impl Reporter {
             space,
             drives,
             health: context.health.measure(&context.drives, now),
-            guests,
-            foreign_disks,
+            guests: guests.all,
+            tools: guests.tools,
+            foreign_disks: guests.foreign,
             failing_guests: context.guests.failing(&known),
             absent_guests,
             fenced_guests: Some(host.guest_list.fenced(host)),

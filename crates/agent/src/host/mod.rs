@@ -252,26 +252,30 @@ impl Host {
 
     /// Counts the guests' connections by their disk's name. Also returns the disks that they have opened under
     /// each name that is not `known`. Both are taken at one moment, or a new guest could pass for an old one.
-    pub(crate) fn guests(
-        &self,
-        known: &KnownDisks,
-    ) -> (
-        BTreeMap<DiskName, u32>,
-        BTreeMap<DiskName, BTreeSet<DiskId>>,
-    ) {
-        let mut counts = BTreeMap::new();
-        let mut foreign = BTreeMap::<_, BTreeSet<_>>::new();
+    pub(crate) fn guests(&self, known: &KnownDisks) -> GuestCounts {
+        let mut counts = GuestCounts::default();
         for ((name, id), count) in self.context.guest_counts.lock().iter() {
             if !known.is_replaced(*id, name) {
-                *counts.entry(name.clone()).or_default() += count;
+                *counts.all.entry(name.clone()).or_default() += count;
+            }
+            if id.is_nil() {
+                counts.tools.insert(name.clone(), *count);
             }
             if !known.names.contains(name) {
-                foreign.entry(name.clone()).or_default().insert(*id);
+                counts.foreign.entry(name.clone()).or_default().insert(*id);
             }
         }
-        foreign.retain(|_, ids| !ids.iter().any(DiskId::is_nil));
-        (counts, foreign)
+        (counts.foreign).retain(|_, ids| !ids.iter().any(DiskId::is_nil));
+        counts
     }
+}
+
+/// A host's connections at one moment, as [`tidewater_api::agent::Report`] gives them.
+#[derive(Debug, Default)]
+pub(crate) struct GuestCounts {
+    pub all: BTreeMap<DiskName, u32>,
+    pub tools: BTreeMap<DiskName, u32>,
+    pub foreign: BTreeMap<DiskName, BTreeSet<DiskId>>,
 }
 
 impl GuestConnection {

@@ -157,7 +157,7 @@ fn is_routine(previous: &HostStatus, report: &Report) -> bool {
     let is_same =
         |now: &CopyReport| previous.copies.get(&now.copy).map(condition) == Some(condition(now));
     previous.incarnation == report.incarnation
-        && previous.guests == report.guests
+        && (&previous.guests, &previous.tools) == (&report.guests, &report.tools)
         && (report.changed_since.is_some() || previous.copies.len() == report.copies.len())
         && report.copies.iter().all(is_same)
 }

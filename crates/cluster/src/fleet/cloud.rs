@@ -19,8 +19,8 @@ const BRIDGE_UP_SECONDS: Seconds = 60.0;
 #[derive(Clone, Debug, Default)]
 pub struct Cloud {
     pub hosts: HashMap<String, NovaHost>,
-    /// For each closed host, the boot that its agent was in when its nova-compute's latest heartbeat arrived.
-    pub alive_in_boot: HashMap<String, u64>,
+    /// For each closed host, the latest heartbeat of its nova-compute that this leader has seen arrive.
+    pub heartbeats: HashMap<String, Heartbeat>,
     pub ended: BTreeMap<TaskId, Option<String>>,
     /// When the latest complete report arrived.
     received: Option<Seconds>,
@@ -30,6 +30,15 @@ pub struct Cloud {
     pub questions: HashMap<HostName, (Seconds, Seconds)>,
     /// The reports of cinder-volume, once there has been one.
     pub(super) volumes: Option<super::volumes::Reports>,
+}
+
+/// What is known of the moment of a nova-compute's heartbeat.
+#[derive(Clone, Copy, Debug)]
+pub struct Heartbeat {
+    /// The boot that the host's agent was in.
+    pub boot: u64,
+    /// A survey that began then did not show it yet.
+    pub after: Option<Seconds>,
 }
 
 impl Fleet {
@@ -65,9 +74,12 @@ impl Fleet {
             ) {
                 (Some(old), Some(new), _) if old == *new => None,
                 (Some(_), Some(_), Some(boot)) => {
-                    self.cloud.alive_in_boot.insert(name.clone(), boot)
+                    let after = self.cloud.surveyed;
+                    self.cloud
+                        .heartbeats
+                        .insert(name.clone(), Heartbeat { boot, after })
                 }
-                _ => self.cloud.alive_in_boot.remove(&name),
+                _ => self.cloud.heartbeats.remove(&name),
             };
             self.cloud.hosts.extend(after.map(|host| (name, host)));
         }
@@ -114,8 +126,9 @@ impl<'a> Cluster<'a> {
 
     /// Whether `host` may be a compute host, and nothing recent is known of it.
     pub fn misses_nova(&self, host: &HostName) -> bool {
-        let may_be_listed =
-            self.fleet.cloud.received.is_none() && self.catalog.machines.has_novas();
+        let was_listed = (self.catalog.hosts.get(host)).is_some_and(|it| it.has_nova);
+        let may_be_listed = self.fleet.cloud.received.is_none()
+            && (was_listed || self.catalog.machines.has_novas());
         !self.hears_nova() && (may_be_listed || self.nova_host(host).is_some())
     }
 }

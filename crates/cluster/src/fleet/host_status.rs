@@ -13,8 +13,8 @@ use tidewater_api::drives::{DriveReport, HUNG, SpaceReport};
 use tidewater_api::pulse::Pulse;
 use tidewater_api::reporting::Figures;
 use tidewater_ownership::{
-    AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, HostName, MoveId, PlainClient,
-    RunId,
+    AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord, DriveId, Epoch, HostName, MoveId,
+    PlainClient, RunId,
 };
 use tidewater_registry::Revision;
 
@@ -76,6 +76,7 @@ pub struct HostStatus {
     pub file_bytes_max: Option<u64>,
     pub system: Option<System>,
     pub guests: BTreeMap<DiskName, u32>,
+    pub tools: BTreeMap<DiskName, u32>,
     pub failing_guests: BTreeSet<DiskName>,
     pub mute_guests: BTreeSet<DiskName>,
     pub second_writers: BTreeMap<DiskName, (PlainClient, PlainClient)>,
@@ -138,6 +139,14 @@ impl HostStatus {
     /// Whether the guests that the host reports under this disk's name all have a deleted disk of that name.
     pub fn means_namesake(&self, record: &DiskRecord) -> bool {
         (self.foreign_disks.get(&record.name)).is_some_and(|ids| !ids.contains(&record.id))
+    }
+
+    /// Whether anything on this host is connected to the disk itself, or is filling it. The reader of a snapshot or a
+    /// backup does not count.
+    pub fn has_guest_of(&self, record: &DiskRecord) -> bool {
+        let readers =
+            (self.tools.get(&record.name)).filter(|_| record.epoch != Epoch::UNINITIALIZED);
+        self.guests.get(&record.name) > readers
     }
 
     /// Takes in `report`. If it lists only the copies that have changed, the rest come from
@@ -229,6 +238,7 @@ impl HostStatus {
             file_bytes_max: report.file_bytes_max,
             system: report.system.filter(is_plausible),
             guests: report.guests,
+            tools: report.tools,
             failing_guests: report.failing_guests,
             mute_guests: report.mute_guests,
             second_writers: report.second_writers,

@@ -278,6 +278,9 @@ pub struct HostEntry {
     /// no domain runs there.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_libvirt: bool,
+    /// Whether the bridge last listed the host as one of Nova's. If so, servers may run there that have no disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_nova: bool,
     /// Set once this registry has taken in every disk that the host had, which for a new host is at
     /// once. Until then the host may own disks whose proofs were lost with an earlier registry's key,
     /// so its word that it owns a disk which the registry lacks is believed.

@@ -581,6 +581,7 @@ impl State {
             unwritten_runs: Default::default(),
             found_sockets: Default::default(),
             foreign_disks: Default::default(),
+            tools: Default::default(),
             orders_generation: None,
             standing: self.standing,
             lost_revocation: None,

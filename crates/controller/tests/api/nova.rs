@@ -235,6 +235,11 @@ async fn a_rollout_yields_to_the_scheduler_and_waits_for_nova_before_and_after_a
         cloud
             .until_turn(&id, |it| it.state == RolloutHostState::Ready)
             .await;
+        // A heartbeat from before the patch has ended shows nothing.
+        cloud.edit("ash", |it| {
+            (it.heartbeat, it.digest) = (Some("2".into()), "2".into())
+        });
+        until(async || (cloud.orders.lock().digests["ash"] == "2").then_some(())).await;
         client
             .finish_host(&id, &ash, &Default::default())
             .await
@@ -242,10 +247,14 @@ async fn a_rollout_yields_to_the_scheduler_and_waits_for_nova_before_and_after_a
         cloud
             .until_turn(&id, |it| says(it, "nova-compute does not report"))
             .await;
-        cloud.edit("ash", |it| it.heartbeat = Some("2".into()));
-        cloud
-            .until_turn(&id, |it| it.state == RolloutHostState::Done)
-            .await;
+        let beat = async || {
+            cloud.edit("ash", |it| it.heartbeat.as_mut().unwrap().push('3'));
+            None
+        };
+        tokio::select! {
+            () = until(beat) => {}
+            _ = cloud.until_turn(&id, |it| it.state == RolloutHostState::Done) => {}
+        }
         until(async || cloud.orders.lock().closed.is_empty().then_some(())).await;
     })
     .await;
@@ -324,4 +333,28 @@ async fn a_volume_that_cinder_cannot_mend_has_an_alert_until_a_report_leaves_it_
         })
         .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_leader_that_does_not_hear_the_bridge_calls_no_compute_host_safe() {
+    patiently(async {
+        let Cloud {
+            mut cluster,
+            _bridge: mut bridge,
+            ..
+        } = Cloud::start(&[]).await;
+        until(async || {
+            let entry = cluster.registry.get("host/ash").await.ok()??;
+            (String::from_utf8_lossy(&entry.value).contains("has_nova")).then_some(())
+        })
+        .await;
+        bridge.shutdown().await;
+        cluster.kill_controllers().await;
+        cluster.start_controllers().await;
+        let ash = async || cluster.client.host(&name("ash")).await.ok();
+        let ash = until(async || ash().await.filter(|it| it.up)).await;
+        let reasons = ash.unsafe_reasons.join("; ");
+        assert!(reasons.contains("tidewater-bridge"), "{reasons}");
+    })
+    .await;
 }

@@ -3,7 +3,7 @@
 use tidewater_api::*;
 use tidewater_ownership::AttachMode;
 
-use crate::cluster::{Cluster, Kind, name, patiently, until};
+use crate::cluster::{Cluster, Kind, assert_refused, name, patiently, until};
 
 /// Waits until `ash` is unsafe for a reason that has these words.
 async fn until_unsafe(cluster: &Cluster, saying: &str) {
@@ -218,6 +218,31 @@ async fn an_empty_host_whose_drive_has_failed_a_flush_must_not_be_shut_down_in_o
         let alerts = async || cluster.client.alerts().await.ok();
         until(async || alerts().await.filter(|all| all.iter().any(has_advice))).await;
         until_unsafe(&cluster, "reset without unmounting").await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_reader_of_a_snapshot_is_no_guest() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "birch").await;
+        let connect = async |all: u32| {
+            cluster.agents["ash"].script(move |report| {
+                report.guests.insert(name("db"), all);
+                report.tools.insert(name("db"), 1);
+            });
+            until(async || (cluster.host("ash").await.guests == u64::from(all)).then_some(()))
+                .await;
+        };
+        connect(2).await;
+        assert_refused(
+            cluster.client.delete_disk(&name("db")).await,
+            "a guest on ash",
+        );
+        connect(1).await;
+        assert!(!cluster.host("ash").await.safe_to_power_off);
+        cluster.client.delete_disk(&name("db")).await.unwrap();
     })
     .await;
 }

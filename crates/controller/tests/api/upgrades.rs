@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tidewater_api::agent::AgentId;
 use tidewater_api::pulse::Upgraded;
 use tidewater_api::wire::VERSION_HEADER;
-use tidewater_api::{Disk, DiskFilter, FinishUpgrade};
+use tidewater_api::{BeginUpload, Disk, DiskFilter, FinishUpgrade};
 use tidewater_registry::Transaction;
 use tidewater_version::Version;
 use tokio::net::TcpListener;
@@ -21,6 +21,8 @@ on_both_registries!(
     an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host,
     a_restart_and_a_restore_keep_the_clusters_version,
     new_disks_get_serial_numbers_of_their_own_during_and_after_an_upgrade,
+    a_serial_number_is_restored_only_once_every_agent_tells_the_disk_from_the_deleted_one,
+    a_volume_has_the_serial_number_that_openstack_gives_it,
     only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again,
     an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_it,
     a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
@@ -378,4 +380,34 @@ async fn new_disks_get_serial_numbers_of_their_own_during_and_after_an_upgrade(c
     );
     cluster.create(&LONG[..20], "ash").await;
     assert_eq!(serial(&LONG[..20]).await, LONG[..20]);
+}
+
+async fn a_serial_number_is_restored_only_once_every_agent_tells_the_disk_from_the_deleted_one(
+    cluster: Cluster,
+) {
+    const LONG: &str = "postgres-production-01";
+    let disk = json!({"name": LONG, "size_bytes": 1 << 20, "host": "ash"});
+    let request =
+        json!({"disk": disk, "data_bytes": 0, "limits": {}, "serial": "postgres-pr-1234abcd"});
+    let request: BeginUpload = serde_json::from_value(request).unwrap();
+    for version in [PREVIOUS, Version::CURRENT] {
+        set_cluster_version(&cluster, version).await;
+        let found = async || Some(cluster.client.upgrade().await.ok()?.cluster_version);
+        until(async || found().await.filter(|it| *it == version)).await;
+        if version == PREVIOUS {
+            assert_refused(
+                cluster.client.begin_upload(&request).await,
+                "upgrade finish",
+            );
+        }
+    }
+    cluster.client.begin_upload(&request).await.unwrap();
+    let record = cluster.record(LONG).await;
+    assert_eq!(Some(record.serial()), request.serial);
+    assert_ne!(record.write_session().disk, 0x1234_abcd);
+}
+
+async fn a_volume_has_the_serial_number_that_openstack_gives_it(cluster: Cluster) {
+    const VOLUME: &str = "41f559ad-ae84-4d4b-8c1e-0123456789ab";
+    assert_eq!(cluster.create(VOLUME, "ash").await.serial, VOLUME[..20]);
 }

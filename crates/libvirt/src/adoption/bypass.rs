@@ -27,6 +27,7 @@ use super::watermark::{self, Watermark};
 use super::{renamed, running_xml};
 use crate::config::Host;
 use crate::ends::{self, last_change};
+use crate::lives;
 use crate::marks::Mark;
 use crate::service::Service;
 use crate::virsh::{Outcome, Virsh};
@@ -106,7 +107,9 @@ fn note_bypasses(host: &Host, vm: &str, domain: &Definition) -> Outcome<Vec<Disk
     let note = |(disk, bypass)| {
         let mark = mark(host, &disk);
         match bypass {
-            None => mark.clear()?,
+            None if lives::has_started(host, vm) => mark.clear()?,
+            // The XML of a start that was refused does not show where any guest has written.
+            None => {}
             Some(storage) => mark.set(&format!("The guest's latest writes are in {storage}."))?,
         }
         Ok(disk)
@@ -127,7 +130,7 @@ fn note_bypasses(host: &Host, vm: &str, domain: &Definition) -> Outcome<Vec<Disk
 }
 
 /// Marks the adopted disks of `vm`, which is not running, if it had changed unseen before it stopped.
-fn note_unseen_change(host: &Host, vm: &str) -> Outcome<()> {
+pub(crate) fn note_unseen_change(host: &Host, vm: &str) -> Outcome<()> {
     let Some(Watermark { stored_at, disks }) = Watermark::read(host, vm)? else {
         return Ok(());
     };
@@ -214,7 +217,6 @@ pub(super) async fn compare_definitions(
 
 /// Handles a domain that is about to start. It has adopted disks if it migrates here, or is restored.
 pub(crate) fn note_start(host: &Host, vm: &str, xml: &str) -> Outcome<()> {
-    note_unseen_change(host, vm)?;
     let watched = Definition::parse(xml)?.bypasses(&renamed::read(host, vm)?);
     let disks = watched.into_iter().map(|(disk, _)| disk).collect();
     let stored_at = watermark::stored_at(vm);

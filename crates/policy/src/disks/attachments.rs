@@ -7,7 +7,9 @@ use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{AttachMode, Attachment, Change, DiskRecord, HostName, Refusal};
 
 use super::revise::revise_within;
-use crate::facts::guests::{has_guest, host_of_fenced_guest, resuming};
+use crate::facts::guests::{
+    has_guest, host_of_fenced_guest, is_unused, reports_fenced_guest, resuming,
+};
 
 /// The changes that a request to attach a disk to `host` asks for.
 pub fn attaching(
@@ -56,6 +58,9 @@ pub fn expect_source(
     };
     let (disk, host, run) = (&record.name, &holder.host, record.run_name(holder.run()));
     let is_holder = |from: &String| [host.to_string(), run.to_string()].contains(from);
+    // The connection may be a fenced hypervisor's. Any other would have a run, or will be refused one.
+    let is_only_fenced =
+        || holder.process().is_none() && reports_fenced_guest(cluster, record, host);
     let problem = match (&options.from, options.saved()) {
         (Some(from), _) if !is_holder(from) => format!(
             "{disk} is held by the run {run} on {host}, and not by {from}. A guest that has lost the \
@@ -69,7 +74,22 @@ pub fn expect_source(
             "a guest that has lost {disk} may still run on {other}, and must not be migrated. Pass --from \
              with the migration's source, which is its run if that is on {other} too"
         ),
-        (_, Some(_)) if is_seen(cluster, record, host) => {
+        (_, None)
+            if is_unused(cluster, record, holder)
+                && host_of_fenced_guest(cluster, record).is_some() =>
+        {
+            format!(
+                "no guest has used {disk} since it was last attached to {host}, so any guest there has lost the disk \
+             and cannot migrate with it. Stop that guest, and boot it anew"
+            )
+        }
+        (Some(from), _) if from == host.as_str() && reports_fenced_guest(cluster, record, host) => {
+            format!(
+                "a guest that has lost {disk} may still run on {host}, and must not be migrated. Pass --from with \
+             the run of the migration's source"
+            )
+        }
+        (_, Some(_)) if is_seen(cluster, record, host) && !is_only_fenced() => {
             format!("a guest on {host} is using {disk}, so no saved memory matches it")
         }
         _ => return Ok(()),

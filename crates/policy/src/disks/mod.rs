@@ -26,7 +26,7 @@ pub(crate) use self::kept::{
 pub use self::kept::{has_unproven_point, kept_copy};
 pub(crate) use self::name_reuse::recall_lost_registry;
 pub use self::name_reuse::{postdated_serials, revoke_successors};
-pub use self::new_disks::{NewDisk, new_disk, new_record};
+pub use self::new_disks::{NewDisk, id_with_serial, new_disk, new_record};
 pub(crate) use self::remains::remains;
 pub use self::remains::{Condition, SurvivingCopy, default_source, source_on};
 pub use self::revise::{revise, revise_within};

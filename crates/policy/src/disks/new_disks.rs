@@ -4,9 +4,11 @@ use tidewater_api::CreateDisk;
 use tidewater_cluster::{ApiError, ApiResult, Cluster, is_disputed};
 use tidewater_ownership::{
     CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Origin, Snapshot,
-    with_name_freed_at, with_own_serial,
+    has_borrowed_end, with_former_serial, with_name_freed_at, with_own_serial,
 };
 use tidewater_planner::{self as planner, Needs, Seat};
+use tidewater_transport::is_volume_name;
+use tidewater_version::Version;
 
 use crate::capacity;
 use crate::checks::{expect_settled, expect_usable};
@@ -181,12 +183,31 @@ pub fn new_record(
         )));
     }
     let catalog = cluster.catalog;
-    let id = with_own_serial(new_disk_id(cluster, &name), &name);
+    // OpenStack's guests look for a volume by the beginning of its name, which is random already.
+    let id = match is_volume_name(name.as_str()) {
+        true => new_disk_id(cluster, &name),
+        false => with_own_serial(new_disk_id(cluster, &name), &name),
+    };
     Ok(DiskRecord {
         vm,
         created_in: Some(catalog.mark().generation),
         ..DiskRecord::new(id, name, size_bytes, origin, owner)
     })
+}
+
+/// Returns the id that gives the new disk of `record` the `serial` number of an earlier one.
+pub fn id_with_serial(cluster: &Cluster, record: &DiskRecord, serial: &str) -> ApiResult<DiskId> {
+    let name = &record.name;
+    let id = with_former_serial(record.id, name, serial).ok_or_else(|| {
+        ApiError::invalid(format!("no disk called {name} has had that serial number"))
+    })?;
+    if has_borrowed_end(id) && cluster.catalog.cluster_version() < Version::ADDITIONS {
+        return Err(ApiError::conflict(format!(
+            "restoring {name} with its serial number needs `tidewater upgrade finish`, because older agents would \
+             take it for the deleted disk. Until then, restore it under another name with --as"
+        )));
+    }
+    Ok(id)
 }
 
 /// Returns an id that is higher than that of any earlier disk, even if the clock has gone back. After a restore,

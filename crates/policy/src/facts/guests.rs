@@ -16,7 +16,7 @@ pub(crate) fn has_guest(cluster: &Cluster, record: &DiskRecord, host: &HostName)
     let status = (cluster.host_status(host))
         .filter(|_| cluster.is_up(host) || record.attachments.on(host).is_some());
     here.any(|it| it.has_local_process() || is_in_domain(it))
-        || status.is_some_and(|it| it.guests.contains_key(&record.name))
+        || status.is_some_and(|it| it.has_guest_of(record))
 }
 
 /// A host on which a guest may live on that has lost the disk, or an earlier disk of its name.
@@ -42,6 +42,25 @@ pub(crate) fn host_of_fenced_guest<'a>(
         };
         is_from_before_fence || is_reported || is_unheard
     })
+}
+
+/// Whether `host` reports a guest that has lost the disk, or an earlier disk of its name.
+pub(crate) fn reports_fenced_guest(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    host: &HostName,
+) -> bool {
+    let fenced = cluster
+        .host_status(host)
+        .and_then(|it| it.fenced_guests.as_ref());
+    fenced.is_some_and(|it| it.contains(&record.name))
+}
+
+/// Whether the `holder` has replaced an earlier attachment, as after a revert or a loss, and no guest has had it since.
+/// Any guest or memory that is on offer then belongs to the earlier one.
+pub(crate) fn is_unused(cluster: &Cluster, record: &DiskRecord, holder: &Attachment) -> bool {
+    let run = last_written(cluster, record).unwrap_or(holder.run());
+    holder.number.0 > 1 && run.count == 0 && holder.oldest_memory().is_none()
 }
 
 /// The change that remembers the detached hosts which may still have a guest, for a leader that cannot ask them.

@@ -90,6 +90,7 @@ pub fn register(
         labels: known.map(|it| it.labels.clone()).unwrap_or_default(),
         called_safe: known.and_then(|it| it.called_safe),
         has_guests: known.is_some_and(|entry| entry.has_guests),
+        has_nova: known.is_some_and(|entry| entry.has_nova),
         has_libvirt: known.is_some_and(|entry| entry.has_libvirt),
         needs_proofs: known.is_some_and(|entry| entry.needs_proofs)
             || proofs::comes_to_need_proofs(cluster, host, report),

@@ -109,6 +109,12 @@ pub(crate) fn hindrance(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<
     } else if cluster.nova_host(&entry.host).is_some_and(|it| !it.is_up) {
         return Some(format!("nova-compute on {} is down", entry.host));
     }
+    // Nova would give up the old attachment, and then be refused the new one.
+    if let Some(record) =
+        (cluster.catalog.of_vm(vm)).find(|it| it.attachments.reverting().is_some())
+    {
+        return Some(format!("its disk {} is being reverted", record.name));
+    }
     // A nova-compute that restarts clears the task, although libvirt carries its migration on.
     let successor = (cluster.catalog.of_vm(vm)).find_map(|it| it.attachments.successor())?;
     Some(format!(

@@ -13,4 +13,4 @@ mod orders;
 
 pub(crate) use self::fitness::{apart, compute, hindrance, machine_needs, peers, refusal};
 pub use self::orders::orders;
-pub(crate) use self::orders::{SILENCE, lack};
+pub(crate) use self::orders::{SILENCE, lack, note_host};

@@ -2,7 +2,9 @@
 
 use tidewater_api::nova::{NovaMigration, NovaOrders};
 use tidewater_cluster::Cluster;
+use tidewater_cluster::store::{HostEntry, RegistryUpdate};
 use tidewater_ownership::HostName;
+use tidewater_version::Version;
 
 use crate::facts::machines;
 
@@ -44,13 +46,32 @@ pub fn orders(cluster: &Cluster) -> NovaOrders {
     }
 }
 
-/// What keeps a patched host from counting as back in Nova. A reboot can be too short for Nova to notice.
-pub(crate) fn lack(cluster: &Cluster, host: &HostName) -> Option<&'static str> {
+/// The update that stores whether `host` is Nova's, for a leader that does not hear the bridge.
+pub(crate) fn note_host(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate> {
+    let entry = cluster.catalog.hosts.get(host)?;
+    let has_nova = cluster.nova_host(host).is_some();
+    let may_store = cluster.hears_nova() && cluster.catalog.cluster_version() >= Version::ADDITIONS;
+    (may_store && has_nova != entry.has_nova).then(|| {
+        let noted = HostEntry {
+            has_nova,
+            ..entry.value.clone()
+        };
+        cluster.new_update().replace(host, Some(entry), &noted)
+    })
+}
+
+/// What keeps a patched host from counting as back in Nova, which takes a minute to notice that a nova-compute has
+/// stopped. So a heartbeat must come from the present boot, and from after the patch if that was `patched_at`.
+pub(crate) fn lack(
+    cluster: &Cluster,
+    host: &HostName,
+    patched_at: Option<f64>,
+) -> Option<&'static str> {
     if cluster.misses_nova(host) {
         return Some(SILENCE);
     }
-    let alive_in = cluster.fleet.cloud.alive_in_boot.get(host.as_str());
-    let is_back = cluster.nova_host(host)?.is_up
-        && (!is_closed(cluster, host) || alive_in.copied() == cluster.fleet.boot_of(host));
+    let is_alive = (cluster.fleet.cloud.heartbeats.get(host.as_str()))
+        .is_some_and(|it| Some(it.boot) == cluster.fleet.boot_of(host) && it.after >= patched_at);
+    let is_back = cluster.nova_host(host)?.is_up && (!is_closed(cluster, host) || is_alive);
     (!is_back).then_some("its nova-compute does not report")
 }

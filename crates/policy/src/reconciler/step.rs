@@ -233,7 +233,8 @@ fn step_host(cluster: &Cluster, host: &HostName, next: &mut Next) {
         }
         return;
     }
-    next.updates.extend(hosts::note_guests(cluster, host));
+    let noted = hosts::note_guests(cluster, host);
+    (next.updates).extend(noted.or_else(|| crate::nova::note_host(cluster, host)));
     next.updates
         .extend(disks::reported_differences(cluster, host));
     next.updates

@@ -80,7 +80,7 @@ pub fn of_report(cluster: &Cluster, host: &HostName, report: &Report) -> Vec<Sub
     let has_own_news = !report.differing.is_empty()
         || (report.copies.iter()).any(|it| !it.snapshots.forgotten.is_empty())
         || !report.host_tasks.is_empty()
-        || report.guests != previous.guests;
+        || (&report.guests, &report.tools) != (&previous.guests, &previous.tools);
     let groups = catalog
         .records(disks)
         .map(|it| Subject::Group(Group::of(it)));
@@ -119,9 +119,15 @@ pub fn of_nova_report(cluster: &Cluster, report: &NovaReport) -> Vec<Subject> {
             .contains_key(&entry.migration.as_ref()?.id)
             .then_some(vm)
     });
+    let may_note = cluster.catalog.cluster_version() >= tidewater_version::Version::ADDITIONS;
+    let unnoted = cluster.catalog.hosts.iter().filter(|(host, entry)| {
+        let reported = report.hosts.get(host.as_str()).map(Option::is_some);
+        may_note && entry.has_nova != reported.unwrap_or(cluster.nova_host(host).is_some())
+    });
     listed
         .chain(ended)
         .map(|vm| Subject::Group(Group::Vm(vm.clone())))
+        .chain(unnoted.map(|(host, _)| Subject::Host(host.clone())))
         .collect()
 }
 

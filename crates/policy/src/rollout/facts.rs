@@ -243,6 +243,8 @@ fn lack(
     {
         Some("its libvirt service does not report, or cannot ask libvirt")
     } else {
-        crate::nova::lack(cluster, host)
+        // A host that has failed is judged anew at each request, which cannot wait for a heartbeat.
+        let is_patched = rollout.turn(host).stage == Stage::Patched;
+        crate::nova::lack(cluster, host, is_patched.then_some(since))
     }
 }

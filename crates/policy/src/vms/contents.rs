@@ -14,7 +14,7 @@ pub fn why_guest_differs(cluster: &Cluster, record: &DiskRecord) -> Option<Strin
     if is_under_overlay || machine?.bypassed.as_ref() == Some(disk) {
         return Some(
             "a snapshot or a block copy has put its guest on other storage, which has the latest writes. Run \
-             `virsh blockcommit --active --pivot` first"
+             `virsh blockcommit --active --pivot` first. If the VM is shut off, `virsh start` says what to do"
                 .to_owned(),
         );
     }

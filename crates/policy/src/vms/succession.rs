@@ -13,7 +13,7 @@ use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName, Ru
 use super::{detach, revise_each, store};
 use crate::checks::expect_settled;
 use crate::disks::revise_within;
-use crate::facts::guests::resuming;
+use crate::facts::guests::{is_unused, resuming};
 
 /// Where the disks of a migration stand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -225,8 +225,10 @@ pub(super) fn resume(
     };
     let latest = record.run_name(holder.run());
     let saved = request.stamp.get(disk);
-    // An operator's word only makes up for what is not known.
-    let Some(mut changes) = resuming(cluster, record, host, *saved.unwrap_or(&latest)) else {
+    // An operator's word only makes up for what is not known. No memory comes from an attachment that no guest has used.
+    let is_possible = saved.is_some() || !is_unused(cluster, record, holder);
+    let changes = resuming(cluster, record, host, *saved.unwrap_or(&latest));
+    let Some(mut changes) = changes.filter(|_| is_possible) else {
         let since = "has been used, attached elsewhere or started from an older copy since";
         return refuse(format!("{disk} {since}"), "");
     };

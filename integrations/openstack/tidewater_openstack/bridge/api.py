@@ -34,14 +34,17 @@ class OpenStack:
             raise error
         return reply.json() if reply.content else None
 
-    def services(self) -> dict[str, Json]:
-        """The nova-compute of each host."""
-        listed = self.nova("GET", "os-services", query={"binary": "nova-compute"})["services"]
+    def services(self, host: str | None = None) -> dict[str, Json]:
+        """The nova-compute of each host, or of one."""
+        listed = self.nova("GET", "os-services", query={"binary": "nova-compute", "host": host})["services"]
         return {it["host"]: it for it in listed}
 
     def servers(self, changed_since: str | None) -> Iterator[Json]:
         """All servers, or those that have changed or been deleted since a time."""
         return self._pages("servers/detail", "servers", {"all_tenants": 1, "changes-since": changed_since})
+
+    def servers_on(self, host: str) -> Iterator[Json]:
+        return self._pages("servers/detail", "servers", {"all_tenants": 1, "host": host})
 
     def groups(self) -> list[Json]:
         found: list[Json] = []
@@ -70,11 +73,17 @@ class OpenStack:
 
     def close_only(self, closed: set[str]) -> None:
         """Disables the `closed` hosts, and enables any other that the bridge has disabled."""
-        for host, service in self.services().items():
-            if host in closed and service["status"] == "enabled":
-                self.nova("PUT", f"os-services/{service['id']}", {"status": "disabled", "disabled_reason": REASON})
-            elif host not in closed and service.get("disabled_reason") == REASON:
-                self.nova("PUT", f"os-services/{service['id']}", {"status": "enabled"})
+
+        def change(host: str, service: Json) -> Json | None:
+            if host in closed and service.get("status") == "enabled":
+                return {"status": "disabled", "disabled_reason": REASON}
+            return {"status": "enabled"} if host not in closed and service.get("disabled_reason") == REASON else None
+
+        for host in [host for host, service in self.services().items() if change(host, service)]:
+            # Each change waits for its nova-compute, and an operator may have disabled this host meanwhile.
+            service = self.services(host).get(host, {})
+            if body := change(host, service):
+                self.nova("PUT", f"os-services/{service['id']}", body)
 
     def _pages(self, path: str, key: str, query: Json) -> Iterator[Json]:
         while True:

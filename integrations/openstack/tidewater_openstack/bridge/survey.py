@@ -3,7 +3,8 @@
 import hashlib
 import json
 import time
-from datetime import datetime, timedelta
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
 
 from oslo_utils import units
 
@@ -46,7 +47,7 @@ class Survey:
         self._undecided = {host: self._undecided[host] for host in disabled}
         for host in disabled:
             providers[host]["consumers"] = [*self._api.consumers(providers[host]), *self._undecided[host]]
-        self._list_servers()
+        self._list_servers(disabled & closed)
         return describe(services, providers, self._servers, self._api.groups(), closed, refusals)
 
     def _awaiting_hosts(self, providers: dict[str, Json]) -> set[str]:
@@ -60,12 +61,17 @@ class Survey:
 
         return {key for key in recent if _has_alternates(self._servers[key]) or lacks_claim(key)}
 
-    def _list_servers(self) -> None:
+    def _list_servers(self, hosts: Iterable[str] = ()) -> None:
+        """The servers of `hosts` are listed in full, so that no clock decides whether such a host is safe."""
         since, servers = None, {}
+        began = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
         if self._latest_change and time.monotonic() - self._listed_at < GAP_SECONDS_MAX:
             since, servers = (datetime.fromisoformat(self._latest_change) - OVERLAP).isoformat(), self._servers
         servers = servers | {it["id"]: it for it in self._api.servers(since)}
-        self._latest_change = max([self._latest_change, *(it.get("updated", "") for it in servers.values())])
+        servers |= {it["id"]: it for host in hosts for it in self._api.servers_on(host)}
+        latest = max([self._latest_change, *(it.get("updated", "") for it in servers.values())])
+        # A time from a clock that ran ahead would hide every change until then.
+        self._latest_change = min(latest, began)
         present = {key: it for key, it in servers.items() if it["status"] != "DELETED"}
         self._servers = {key: it for key, it in present.items() if it.get(HOST) or _is_busy(it)}
         self._listed_at = time.monotonic()

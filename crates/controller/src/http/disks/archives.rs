@@ -4,7 +4,6 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{ArchiveId, BeginUpload, DueBackups, SetSchedule, UPLOAD_EXPORTS, Upload};
 use tidewater_cluster::{ApiError, ApiResult};
-use tidewater_ownership::with_former_serial;
 use tidewater_policy::changes::new_copy_on;
 use tidewater_policy::disks::{self, NewDisk, new_record};
 use tidewater_policy::{schedules, views};
@@ -70,12 +69,7 @@ async fn begin_upload(
         let mut record = new_record(cluster, name, size_bytes, origin, new_copy_on(&host), vm)?;
         (record.provisioning, record.io_limits) = (disk.provisioning, request.limits);
         if let Some(serial) = &request.serial {
-            record.id = with_former_serial(record.id, &record.name, serial).ok_or_else(|| {
-                ApiError::invalid(format!(
-                    "no disk called {} has had that serial number",
-                    disk.name
-                ))
-            })?;
+            record.id = disks::id_with_serial(cluster, &record, serial)?;
         }
         let (update, id) = placed(cluster, &record)?;
         let uri = views::uri(

@@ -84,7 +84,7 @@ pub(super) fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'
     let record = cluster.catalog.named(disk)?;
     hosts_up(cluster).find_map(|host| {
         let status = cluster.host_status(host)?;
-        if status.guests.contains_key(disk) && !status.means_namesake(record) {
+        if status.has_guest_of(record) && !status.means_namesake(record) {
             return Some(host);
         }
         status

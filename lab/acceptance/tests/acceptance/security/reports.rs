@@ -66,6 +66,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         unwritten_runs: Default::default(),
         found_sockets: Default::default(),
         foreign_disks: Default::default(),
+        tools: Default::default(),
         orders_generation: None,
         standing: None,
         lost_revocation: None,
