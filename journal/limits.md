@@ -100,9 +100,20 @@ The harmless twin is a history in which the other host never joined. Nobody who 
 
 The harmless twin is a reboot of the original. The clone says all that the original would, and the original is silent. Only a lease could tell them apart, and guests would then stop whenever the controllers do.
 
+## An owner that is cut off from everything
+
+An owner hears neither a controller nor its asynchronous standby, and an operator accepts the loss of its writes. In the harmless twin, the controllers and the standby are down. The owner receives the same in both, which is nothing,
+and P81 demands that the twin's guest runs on. So the owner confirms writes in both, for any length of time. The other side cannot help, since nothing that it sends arrives.
+
+Waiting before the start would help only if the owner stopped by itself after a time. That is a lease, which gives up P81 and makes a promise depend on clocks. The other ways out exist: a sync standby, or the operator's word that the host is off.
+
 ## Review 120
 
 The harmless twin is a move that nobody aborted, because only the store knew. The move that completes is still byte-identical.
+
+This and the next are open again. Their twins hold only because the command exits 0 before any other machine has stored its outcome, and it could exit 3 until one has. That has not been built. It needs a witness on a host that has
+no part in the disk, since the source of an aborted move is often dead, and a deleted disk may have no other copy. A list of outcomes would overflow. The witness could store just the registry's revision, which shows that the registry has gone back.
+The leader would then forget every move, as after `registry restore`, and every disk whose only copy has rebooted with it would wait.
 
 ## Review 121
 

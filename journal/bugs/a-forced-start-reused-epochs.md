@@ -34,3 +34,13 @@ Nor need every lost registry do so. Ash knows that it was itself forced to start
 Since 2027-01-10 every such owner waits for an operator once the registry is lost, whoever else answers. That replaces the comparison of two histories. A failover and a waiver leave the same note as a forced start, and
 they allow the same history, since the copy that was passed over can be forced later. So those disks wait too. A guest whose owner has kept running is not disturbed.
 `the_copy_of_a_second_winner_is_kept_whatever_its_epoch` lost its registry after a forced start. It now demands that wait, and that the alert names the right copy.
+
+## Ending that wait
+
+`failovers/disk_that_was_failed_over_waits_after_a_lost_registry.py` shows a wait that nothing calls for, and is open. Three ways were weighed, and none was built.
+
+| option | verdict |
+| --- | --- |
+| End it if the copy that was passed over answers as stale | That is safe, but rarely applies. Such a copy becomes the seed of the next standby, under a new id, as soon as its host is back. |
+| Drop the note once that copy has been released | The same note has a copy kept that comes back with a rolled-back host. That would trade a wait for a loss. |
+| Have the owner store that each copy which it passed over has been released | This would end it for failovers. It needs a new file, a field of the reports, and a step in the model of roll calls. A start under a registry in doubt passes over unknown copies, and would still wait. |
