@@ -33,6 +33,11 @@ An order that only fences a guest is not held up by a disk on another dead host,
 
 An older agent answers without applying its log, and an owner may stream again after the answer. So a replica also checks its point before it claims the disk.
 
+## Size
+
+With scripted agents and an unoptimised controller in one process, on a machine at a load of 50, a dead rack of 40 hosts with 20 disks each was failed over by one order. Each VM lay on two hosts, and 32 disks had 256 snapshots.
+The dry run and the failover took 25 s together. It has not been timed with real agents.
+
 ## Wrong guesses
 
 - The first build reported a standby's fault as a blockage while its promotion was under way. But such a promotion is given up after 30 s with that cause, which is a better answer than exit 3.

@@ -41,6 +41,6 @@ they allow the same history, since the copy that was passed over can be forced l
 
 | option | verdict |
 | --- | --- |
-| End it if the copy that was passed over answers as stale | That is safe, but rarely applies. Such a copy becomes the seed of the next standby, under a new id, as soon as its host is back. |
+| End it if the copy that was passed over answers as stale | This is the one to try first. The note names no copy, so that one must be told by its epoch, and every replica that it has noted must be ruled out too. The wait returns once the kept copy has been discarded. |
 | Drop the note once that copy has been released | The same note has a copy kept that comes back with a rolled-back host. That would trade a wait for a loss. |
-| Have the owner store that each copy which it passed over has been released | This would end it for failovers. It needs a new file, a field of the reports, and a step in the model of roll calls. A start under a registry in doubt passes over unknown copies, and would still wait. |
+| Have the owner store that each copy which it passed over has been released | It needs a new file, a field of the reports, and a step in the model of roll calls. A start under a registry in doubt passes over unknown copies, and would still wait. |

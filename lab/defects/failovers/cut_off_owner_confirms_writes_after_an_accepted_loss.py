@@ -10,16 +10,16 @@ guest = ash.connect('follow/db')
 fill(guest, 1)
 tw('standby add db --to birch')
 await_('the standby', lambda: show('db')['standby']['state'] == 'current')
-for ip in '10.9.0.100', birch.ip:
-    ash.deafen(ip)
+ash.deafen(birch.ip)
 birch.deafen(ash.ip)
-ash.sh('nft add chain ip f o "{ type filter hook output priority 0; }"; nft add rule ip f o ip daddr 10.9.0.100 drop')
+ash.sh('nft add chain ip f o "{ type filter hook output priority 0; }"; nft add rule ip f o tcp dport 7400 drop')
 if IS_CONTROL:
     ash.power_off()
 await_('the failover', lambda: run('failover --host ash --accept-loss 1h').returncode == 0)
 fill(birch.connect('follow/db'), 1)
 try:
-    is_confirmed = bool(fill(guest, 1))
+    wait_for(guest, guest.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b'x' * 4096)), 0, flags=nbd.CMD_FLAG_FUA), 10)
+    is_confirmed = True
 except (nbd.Error, TimeoutError):
     is_confirmed = False
 verdict(is_confirmed, 'the old owner has confirmed a flushed write after the new one', 'only the new owner confirms writes')

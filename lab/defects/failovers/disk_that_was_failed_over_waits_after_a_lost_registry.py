@@ -1,4 +1,4 @@
-"""A disk is failed over to its sync standby. The old host comes back, and its copy becomes the new standby. Later the registry is lost, and the agents restart.
+"""A disk is failed over with an accepted loss. The old host comes back, and its copy is kept. Later the registry is lost, and the agents restart.
 Every host that the disk has ever been on answers, so the hosts could correct the empty registry (P82). But the disk waits for an operator, as P221 admits.
 With `control` the disk is handed over instead."""
 import shutil
@@ -10,15 +10,16 @@ controller = start('--avoid-slow-after never')
 tw('disk create db --size 16M --host ash')
 flushed = fill(guest := ash.connect('follow/db'), 1)
 guest.shutdown()
-tw('standby add db --to birch --sync')
-await_('the standby', lambda: in_sync('db'))
+tw('standby add db --to birch')
+await_('the standby', lambda: show('db')['standby']['state'] == 'current')
 if IS_CONTROL:
     tw('standby promote db')
 else:
     ash.kill()
-    tw('failover --host ash')
+    await_('the failover', lambda: run('failover --host ash --accept-loss 1h').returncode == 0)
     ash.boot()
-await_('the new standby', lambda: show('db')['owner'] == 'birch' and in_sync('db'))
+await_('the old owner', lambda: 'this copy is stale' in log('ash'))
+time.sleep(3)
 for daemon in controller, ash, birch:
     daemon.kill()
 shutil.rmtree(f'{ROOT}/store')

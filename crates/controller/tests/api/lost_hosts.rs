@@ -71,6 +71,7 @@ impl Told {
         let list = |of: fn(&Failover) -> Vec<DiskName>| {
             let mut names = Vec::from_iter(all.iter().flat_map(of));
             names.sort();
+            names.dedup();
             names
         };
         Self {

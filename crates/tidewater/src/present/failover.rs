@@ -21,14 +21,25 @@ pub(crate) struct RackFailover {
 impl RackFailover {
     pub(crate) fn of(hosts: Vec<Failover>) -> Self {
         Self {
-            promoted: hosts.iter().flat_map(|it| it.promoted.clone()).collect(),
-            losses: hosts.iter().flat_map(|it| it.losses.clone()).collect(),
-            refused: hosts.iter().flat_map(|it| it.refused.clone()).collect(),
-            fenced: hosts.iter().flat_map(|it| it.fenced.clone()).collect(),
-            vms: hosts.iter().flat_map(|it| it.vms.clone()).collect(),
+            promoted: join(&hosts, |it| &it.promoted),
+            losses: join(&hosts, |it| &it.losses),
+            refused: join(&hosts, |it| &it.refused),
+            fenced: join(&hosts, |it| &it.fenced),
+            vms: join(&hosts, |it| &it.vms),
             hosts,
         }
     }
+}
+
+/// Several hosts may list one disk, as when they take it along from a host outside the rack.
+fn join<T: Clone + PartialEq>(hosts: &[Failover], list: fn(&Failover) -> &[T]) -> Vec<T> {
+    let mut joined = Vec::new();
+    for item in hosts.iter().flat_map(list) {
+        if !joined.contains(item) {
+            joined.push(item.clone());
+        }
+    }
+    joined
 }
 
 impl ForPeople for RackFailover {
