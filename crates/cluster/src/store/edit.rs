@@ -117,7 +117,7 @@ impl RegistryUpdate {
         self.transaction = self.transaction.and(other.transaction);
         if !self.has_room_for(0, 0) {
             return Err(ApiError::conflict(
-                "the change is too large for one transaction of the registry. Make it for fewer disks at a time, or \
+                "the change is too large for one transaction of the registry, and must be split. Make it for fewer disks at a time, or \
                  delete some of their snapshots",
             ));
         }
