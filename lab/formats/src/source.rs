@@ -22,7 +22,9 @@ const ALSO_STORED: [&str; 2] = ["ownership::Attachments", "ownership::Provisioni
 const UNSHARED_CRATE: &str = "tidewater";
 /// The types and the fields that the source code spells differently from the golden files, each with its spelling
 /// there. No encoding holds the name of a type, so a type may be renamed or moved.
-pub(crate) const FORMER_SPELLINGS: [(&str, &str); 4] = [
+pub(crate) const FORMER_SPELLINGS: [(&str, &str); 6] = [
+    ("StoredHolder", "Holder"),
+    ("holders: Vec<StoredHolder>", "holders: Vec<Holder>"),
     (
         "damaged: DamagedBlocks",
         "damaged: BTreeMap<u64, BlockDamage>",

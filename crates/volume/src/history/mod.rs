@@ -36,7 +36,6 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tidewater_ownership::{BackupId, CutId, SnapshotId};
 use tokio::sync::Notify;
 
@@ -58,7 +57,7 @@ use crate::storage::{Directory, File, Reserve, Stake, expect_room, is_corrupt};
 use crate::units::{BLOCK_BYTES, BlockBitmap};
 
 /// What keeps an instant in a copy's chain across restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Holder {
     /// A protected VM's cut that the image has gone past. It may be all that is left of the VM, so a write waits for it.
     Pin(CutId),
