@@ -13,13 +13,13 @@ use tidewater_api::{
 use tidewater_cluster::store::{RegistryUpdate, Versioned};
 use tidewater_cluster::{ApiError, ApiResult, Cluster, clock};
 use tidewater_ownership::{
-    Change, DiskRecord, HostName, Origin, Snapshot, SnapshotChange, SnapshotId,
+    Change, CopyLocation, DiskRecord, HostName, Origin, Snapshot, SnapshotChange, SnapshotId,
 };
 use tidewater_registry::Transaction;
 use tidewater_version::Version;
 
 use crate::disks::{revise, revise_within};
-use crate::facts::snapshots::{copies, holders, report};
+use crate::facts::snapshots::{copies, holders, may_hold_last_snapshot, report};
 use crate::{checks, views};
 
 /// A snapshot that is still pending after this long is dropped. It is a judgement, which allows for a slow drive.
@@ -63,6 +63,22 @@ pub fn expect_room_in(
         true => Err(ApiError::conflict(format!(
             "the disks of {vm} would have more snapshots than the registry can store for one VM. Delete some with \
              `tidewater snapshot delete`"
+        ))),
+        false => Ok(()),
+    }
+}
+
+/// Refuses an order to discard the copy `at`, if that may cost a snapshot.
+pub fn expect_not_last_holder(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    at: &CopyLocation,
+) -> ApiResult<()> {
+    match may_hold_last_snapshot(cluster, record, at) {
+        true => Err(ApiError::conflict(format!(
+            "the copy on {} may be the last to hold a snapshot of {1}. `tidewater snapshot list {1}` shows \
+             which the owner lacks. Delete those first",
+            at.host, record.name
         ))),
         false => Ok(()),
     }
@@ -242,7 +258,11 @@ pub fn show<'a>(
     let disks = parts.iter().map(|(record, snapshot)| {
         let hosts = Vec::from_iter(holders(cluster, record, snapshot.id).map(|at| at.host.clone()));
         let export = snapshot_export(&record.name, snapshot.id);
+        let standby = record.standby.as_ref().map(|it| &it.location);
+        let lacking =
+            standby.filter(|at| holders(cluster, record, snapshot.id).all(|it| it != *at));
         SnapshotDisk {
+            missing_on: lacking.map(|at| at.host.clone()),
             disk: record.name.clone(),
             size_bytes: snapshot.size_bytes,
             uri: hosts.first().map(|host| views::uri(cluster, host, export)),

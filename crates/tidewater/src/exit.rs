@@ -17,6 +17,11 @@ const OUTCOME_UNKNOWN: u8 = 3;
 #[error("{0}")]
 pub(crate) struct BadUsage(pub(crate) String);
 
+/// What a command has made is on one host so far, and would be lost with that. It gives exit code 3.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Unprotected(pub(crate) String);
+
 /// Exits after clap has declined the command line, and prints the help, the version or the error.
 pub(crate) fn unparsed(error: &clap::Error) -> ! {
     if error.use_stderr() {
@@ -37,6 +42,7 @@ pub(crate) fn conclude(outcome: anyhow::Result<()>, output: &Output) -> ExitCode
     ExitCode::from(match error.downcast_ref() {
         Some(ClientError::Unknown(_)) => OUTCOME_UNKNOWN,
         _ if error.is::<tidewater_join::Unanswered>() || error.is::<Unprinted>() => OUTCOME_UNKNOWN,
+        _ if error.is::<Unprotected>() => OUTCOME_UNKNOWN,
         _ if error.is::<BadUsage>() || is_superseded(&error) => BAD_USAGE,
         _ => REFUSED,
     })

@@ -40,8 +40,11 @@ class Album:
             image = bytearray(read_all(follow(self.disk)))
             self.writes.clear()
         taken = command(f'snapshot create {self.disk} --name {name}')
-        if not judge(INSTANT, taken.code == 0, f'no snapshot of a sound disk: {taken.errors}'):
+        if not judge(INSTANT, taken.code in (0, 3) and 'disks' in (taken.value or {}), f'no snapshot of a sound disk: {taken.errors}'):
             return None
+        standby = show(self.disk)['standby']
+        is_protected = not standby or standby['host'] in taken.value['disks'][0]['hosts']
+        judge(SURVIVES, is_protected == (taken.code == 0), f'the command exits {taken.code} for {taken.value}, and the standby is {standby}')
         export = taken.value['disks'][0]['uri']
         found = read_all(Nbd(export))
         for at, data in list(self.writes):

@@ -153,6 +153,22 @@ impl Cli {
     /// Runs any command with `--json` and parses its output. Ask for a `serde_json::Value` if the
     /// rig has no type for that output.
     pub fn json<T: DeserializeOwned>(&self, args: &[&str]) -> Result<T> {
+        self.json_unless(args, |output| !output.status.success())
+    }
+
+    /// Runs `snapshot create` with `args`, and returns the snapshot if that has been taken, even if a standby lacks it so far.
+    pub fn snapshot_create(&self, args: &[&str]) -> Result<serde_json::Value> {
+        self.json_unless(&[&["snapshot", "create"], args].concat(), |output| {
+            let names_standby = String::from_utf8_lossy(&output.stdout).contains("\"missing_on\"");
+            output.status.code() != Some(if names_standby { 3 } else { 0 })
+        })
+    }
+
+    fn json_unless<T: DeserializeOwned>(
+        &self,
+        args: &[&str],
+        has_failed: impl Fn(&std::process::Output) -> bool,
+    ) -> Result<T> {
         let fail = |code, message| CliError {
             command: args.join(" "),
             code,
@@ -161,7 +177,7 @@ impl Cli {
         let output = self.command(args).arg("--json").output();
         let output = output.map_err(|error| fail(None, error.to_string()))?;
         let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
-        if !output.status.success() {
+        if has_failed(&output) {
             return Err(fail(output.status.code(), text(&output.stderr)));
         }
         serde_json::from_slice(&output.stdout)

@@ -96,7 +96,7 @@ impl Tenant<'_> {
             may_fail(self.run(&["standby", "add"], &["--sync"][..random.usize(..2)]));
         }
         self.overwrite(host, 0)?;
-        self.run(&["snapshot", "create"], &["--name", "old"])?;
+        (harness.ask(|cli| cli.snapshot_create(&[disk, "--name", "old"]))).value?;
         if random.bool() {
             may_fail(self.grow(2));
         }

@@ -98,7 +98,10 @@ impl Tenant<'_> {
         let disk = &self.subject.name;
         let arguments = [&["snapshot", verb, disk], flags].concat();
         let order = Order::Other(arguments.join(" "));
-        self.harness.order(disk, order, |cli| cli.json(&arguments))
+        self.harness.order(disk, order, |cli| match verb {
+            "create" => cli.snapshot_create(&arguments[2..]),
+            _ => cli.json(&arguments),
+        })
     }
 
     fn act(&self, random: &mut Rng) -> Result<()> {

@@ -63,4 +63,8 @@ pub struct SnapshotDisk {
     /// The hosts that are up and hold the snapshot. The owner comes first, and then the standby.
     #[schema(value_type = Vec<String>)]
     pub hosts: Vec<HostName>,
+    /// The host of the disk's standby, unless that is known to hold the snapshot. The owner's loss may then cost it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub missing_on: Option<HostName>,
 }

@@ -21,6 +21,9 @@ use super::openstack::revise_despite_move;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 
+/// How long a promotion waits for the snapshots that are on their way to its standby, before it is refused. It is a judgement.
+const SNAPSHOTS_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(summarize_standbys))
@@ -135,7 +138,9 @@ async fn promote_standby(
         let has_reported = cluster.has_reported_since(&record.owner.host, asked_at);
         let has_rules =
             (record.vm.as_ref()).is_some_and(|vm| cluster.catalog.rules.of_vm(vm).is_some());
-        let is_free = record.foreground_move().is_none() && !has_rules;
+        let is_free = record.foreground_move().is_none()
+            && !has_rules
+            && standbys::unsent_snapshot(cluster, record).is_none();
         cluster.is_serving(record) && (is_free || has_reported)
     };
     let is_clear = |cluster: &Cluster| {
@@ -155,6 +160,12 @@ async fn promote_standby(
         })
     };
     controller.wait_at_most(OWNER_TIMEOUT, is_clear).await;
+    let has_snapshots = |cluster: &Cluster| {
+        (cluster.catalog.named(&disk)).is_none_or(|it| {
+            !is_alive(cluster, it) || standbys::unsent_snapshot(cluster, it).is_none()
+        })
+    };
+    (controller.wait_at_most(SNAPSHOTS_TIMEOUT, has_snapshots)).await;
 
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
@@ -203,6 +214,9 @@ fn promotion(
                 PromotionObstacle::StandbyDown(_) => {
                     ". Start its agent, and check that it can reach a controller".to_owned()
                 }
+                PromotionObstacle::LacksSnapshot(_) => format!(
+                    ". Try again when `tidewater snapshot list {disk}` shows it there, or delete it"
+                ),
                 PromotionObstacle::InDoubt(host) => format!(
                     ". Bring its owner back, or accept that with `{}`",
                     disks::start_command(cluster, record, host)

@@ -26,6 +26,8 @@ on_both_registries! {
     a_standby_is_replaced_only_once_its_replacement_has_the_snapshots,
     a_standby_has_room_promised_for_the_snapshots_that_it_lacks,
     a_snapshot_that_only_a_forgotten_standby_holds_is_listed_again,
+    a_kept_copy_that_alone_holds_a_snapshot_is_not_discarded,
+    a_living_owner_keeps_its_disk_until_the_sync_standby_has_the_snapshots,
 }
 
 fn of(disk: &str, snapshot: &str) -> NamedSnapshot {
@@ -444,7 +446,7 @@ async fn claims_that_are_too_large_together_win_one_by_one(mut cluster: Cluster)
     let ash = name("ash");
     assert_refused(
         cluster.client.claim_each(&ash, &claims).await,
-        "must be split",
+        "too large for one transaction",
     );
     for claim in &claims {
         assert!(
@@ -518,4 +520,52 @@ async fn a_snapshot_that_only_a_forgotten_standby_holds_is_listed_again(mut clus
         alert.message.contains("birch still holds monday"),
         "{alert:?}"
     );
+}
+
+async fn a_living_owner_keeps_its_disk_until_the_sync_standby_has_the_snapshots(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    assert_eq!(
+        take(&cluster, "db", "monday").await.disks[0].missing_on,
+        None
+    );
+    cluster.agents["birch"].state.lock().misses_snapshots = true;
+    cluster.protect("db", Some("birch"), true).await;
+    let (db, subject) = (name("db"), of("db", "monday").of);
+    let missing_on = async || {
+        let mut listed = cluster.client.snapshots(&subject).await.unwrap();
+        listed.remove(0).disks.remove(0).missing_on
+    };
+    assert_eq!(missing_on().await, Some(name("birch")));
+    let refused = cluster.client.promote_standby(&db).await;
+    assert_refused(refused, "yet to be sent the snapshot monday");
+
+    cluster.agents["birch"].state.lock().misses_snapshots = false;
+    until(async || missing_on().await.is_none().then_some(())).await;
+    cluster.client.promote_standby(&db).await.unwrap();
+}
+
+async fn a_kept_copy_that_alone_holds_a_snapshot_is_not_discarded(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    take(&cluster, "db", "monday").await;
+    cluster.agents["birch"].state.lock().misses_snapshots = true;
+    cluster.protect("db", Some("birch"), true).await;
+    cluster.stop_until_down("ash").await;
+    cluster.client.promote_standby(&name("db")).await.unwrap();
+    cluster.until_served_by("db", "birch").await;
+    let key = format!("disk/{}", cluster.record("db").await.id);
+    let reason = serde_json::json!(tidewater_ownership::KeepReason::AheadOfOwner);
+    edit_entry(&cluster, &key, |it| it["retired"][0]["kept"] = reason).await;
+    let (db, ash) = (name("db"), name("ash"));
+    until(async || cluster.alert(AlertKind::CopyKept).await).await;
+
+    let discard = || {
+        let options = DiscardOptions {
+            force: false,
+            kept: true,
+        };
+        cluster.client.discard_copy_with(&db, &ash, options)
+    };
+    assert_refused(discard().await, "last to hold a snapshot");
+    delete(&cluster, "db", "monday").await;
+    discard().await.unwrap();
 }

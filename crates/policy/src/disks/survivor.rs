@@ -42,13 +42,8 @@ pub(super) fn expect_survivors(
         let copy = given_up.copy;
         if ordered.contains(&Change::Discard { copy }) {
             update = rely_on(cluster, update, before, &before.owner, given_up)?;
-            if update.why_held_back().is_none() && may_hold_last_snapshot(cluster, after, given_up)
-            {
-                return Err(ApiError::conflict(format!(
-                    "the copy on {} may be the last to hold a snapshot of {1}. `tidewater snapshot list {1}` shows \
-                     which the owner lacks. Delete those first",
-                    given_up.host, after.name
-                )));
+            if update.why_held_back().is_none() {
+                crate::snapshots::expect_not_last_holder(cluster, after, given_up)?;
             }
             continue;
         }

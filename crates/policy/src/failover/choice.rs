@@ -12,7 +12,9 @@ use super::lost::Terms;
 use super::units::Unit;
 use super::{DISKS_PER_STEP_MAX, loss, stages};
 use crate::facts::standbys;
-use crate::standbys::{OWNER_TIMEOUT, PromotionObstacle, check_failover, check_promotion};
+use crate::standbys::{
+    OWNER_TIMEOUT, PromotionObstacle, check_failover, check_promotion, unsent_snapshot,
+};
 
 /// How long a unit may wait for reports. By then a silent host is known to be down, and a roll call has
 /// said what it waits for.
@@ -139,6 +141,12 @@ pub(crate) fn obstacle(cluster: &Cluster, unit: &Unit, record: &DiskRecord) -> O
         Some(obstacle)
     } else if let Err(obstacle) = check_failover(cluster, record) {
         Some(Obstacle::Standby(obstacle))
+    } else if let Some(name) = unsent_snapshot(cluster, record)
+        && cluster.has_reported_since(&record.owner.host, unit.lost.asked_at)
+    {
+        Some(Obstacle::Standby(PromotionObstacle::LacksSnapshot(
+            name.clone(),
+        )))
     } else {
         let terms = unit.lost.terms_of(cluster, &record.owner.host);
         (terms == Some(Terms::Automatic) && record.provisional.is_some())
@@ -188,6 +196,13 @@ fn choose_lossless(cluster: &Cluster, unit: &Unit, record: &DiskRecord) -> Choic
     let (host, asked_at) = (&record.owner.host, unit.lost.asked_at);
     let is_manual = unit.lost.terms_of(cluster, host) > Some(Terms::Automatic);
     match (obstacle(cluster, unit, record), &record.standby) {
+        (None, _)
+            if unit.owns(record)
+                && unsent_snapshot(cluster, record).is_some()
+                && cluster.now - asked_at < OWNER_TIMEOUT.as_secs_f64() =>
+        {
+            Choice::Undecided
+        }
         (None, _) => Choice::Accept,
         (Some(Obstacle::Standby(PromotionObstacle::Unsettled)), _) => Choice::Undecided,
         // An owner that is alive hands over all that its standby lacks.

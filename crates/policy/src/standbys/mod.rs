@@ -7,6 +7,7 @@ pub mod scrubbing;
 
 pub use self::promotion::{
     OWNER_TIMEOUT, PROMOTED_INSTEAD, PromotionObstacle, check_promotion, start_promotion,
+    unsent_snapshot,
 };
 pub(crate) use self::promotion::{check_failover, withdraw_for_failover};
 pub use self::protection::{await_removed_standby, protect, replacement_obstacle, standby_changes};

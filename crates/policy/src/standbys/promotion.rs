@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tidewater_cluster::{Cluster, drive_problem};
 use tidewater_ownership::{
-    Change, CopyLocation, DiskRecord, HostName, Mode, Move, MoveId, Refusal, Standby,
+    Change, CopyLocation, DiskRecord, HostName, Mode, Move, MoveId, Refusal, SnapshotName, Standby,
 };
 
 use crate::changes::new_move;
 use crate::disks;
-use crate::facts::standbys;
+use crate::facts::{snapshots, standbys};
 
 /// How long an owner that counts as up gets to show that it is alive and serving. This is time for
 /// two of its reports.
@@ -47,6 +47,23 @@ pub enum PromotionObstacle {
     RolledBack,
     #[error("the standby has rebooted since it last heard from its owner, and may be outdated")]
     InDoubt(HostName),
+    #[error("the standby has yet to be sent the snapshot {0}")]
+    LacksSnapshot(SnapshotName),
+}
+
+/// Returns a snapshot that a promotion would leave on an owner which still serves. The handoff would wait for that snapshot, but a
+/// sync standby takes the disk alone if its handoff is late.
+pub fn unsent_snapshot<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> Option<&'a SnapshotName> {
+    let standby = record.standby.as_ref()?;
+    (standby.mode == Mode::Sync && cluster.is_serving(record)).then_some(())?;
+    Some(
+        &snapshots::awaited_by(cluster, record, &standby.location)
+            .next()?
+            .name,
+    )
 }
 
 /// Checks that the standby of `record` can become the owner without losing a flushed write.
@@ -68,7 +85,9 @@ pub fn check_promotion<'a>(
                 None if cluster.catalog.rollouts.is_patching(&location.host) => {
                     Err(PromotionObstacle::Patching(location.host.clone()))
                 }
-                None => Ok(location),
+                None => unsent_snapshot(cluster, record).map_or(Ok(location), |name| {
+                    Err(PromotionObstacle::LacksSnapshot(name.clone()))
+                }),
             }
         }
     }

@@ -1,10 +1,11 @@
 //! The `snapshot` commands.
 
 use clap::{Args, Subcommand};
-use tidewater_api::{AbandonRevert, Client, NamedSnapshot};
+use tidewater_api::{AbandonRevert, Client, NamedSnapshot, Snapshot};
 use tidewater_ownership::SnapshotName;
 
 use super::backups::Subject;
+use crate::exit::Unprotected;
 use crate::output::Output;
 use crate::present::snapshots::table;
 
@@ -13,6 +14,7 @@ pub(crate) enum SnapshotCommand {
     /// Keep one instant of a disk, or of all the disks of a VM, until it is deleted
     ///
     /// The instant has every write that was acknowledged before this command. A disk can have 256 snapshots.
+    /// Exits 3 if it has been taken, and a standby does not hold it yet.
     Create(Named),
     /// List the snapshots of a disk or a VM, with their read-only NBD exports
     List {
@@ -53,12 +55,25 @@ impl From<Named> for NamedSnapshot {
     }
 }
 
+fn expect_protected(snapshot: &Snapshot) -> Result<(), Unprotected> {
+    let mut missing =
+        (snapshot.disks.iter()).filter_map(|it| Some((&it.disk, it.missing_on.as_ref()?)));
+    missing.next().map_or(Ok(()), |(disk, host)| {
+        Err(Unprotected(format!(
+            "{} has been taken, but the standby of {disk} on {host} lacks it so far, so a failover would lose it. \
+             `tidewater snapshot list {disk}` shows when it has arrived",
+            snapshot.name
+        )))
+    })
+}
+
 impl SnapshotCommand {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
         match self {
             Self::Create(named) => {
                 let snapshot = client.create_snapshot(&named.into()).await?;
-                output.answer(&snapshot, table(std::slice::from_ref(&snapshot)))
+                output.answer(&snapshot, table(std::slice::from_ref(&snapshot)))?;
+                Ok(expect_protected(&snapshot)?)
             }
             Self::List { of } => {
                 let snapshots = client.snapshots(&of.into()).await?;

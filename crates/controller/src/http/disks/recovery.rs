@@ -163,6 +163,11 @@ async fn discard_copy(
                     refusal
                 })
             }
+            Change::DiscardKept { copy } => {
+                let at = CopyLocation { host: host.clone(), copy };
+                tidewater_policy::snapshots::expect_not_last_holder(cluster, record, &at)?;
+                disks::revise(cluster, record, &[change])
+            }
             _ => disks::revise(cluster, record, &[change]),
         };
         Ok((update?, ()))

@@ -39,7 +39,7 @@ struct Taken {
 }
 
 /// Takes a snapshot of a disk, or of all the disks of a VM at one instant. It has every write that was acknowledged
-/// before the request. The answer waits for up to ten seconds until the standbys hold it too.
+/// before the request. The answer waits for up to ten seconds until the standbys hold it too, and `missing_on` names any that does not.
 #[utoipa::path(post, path = "/v1/snapshots", tag = "snapshots", responses((status = OK, body = Shown)))]
 async fn create_snapshot(
     State(controller): Shared,
@@ -117,18 +117,9 @@ async fn take(
     }
 }
 
-/// Whether the disk's owner reports the snapshot, and so does its standby unless that is down or has no point yet.
+/// Whether the disk's owner reports the snapshot, and so does its standby unless that is down.
 fn is_held(cluster: &Cluster, record: &DiskRecord, id: SnapshotId) -> bool {
-    let has_point = |at: &&_| {
-        cluster
-            .copy_report(at)
-            .is_some_and(|it| it.point_taken_at.is_some())
-    };
-    let standby = record
-        .standby
-        .iter()
-        .map(|it| &it.location)
-        .filter(has_point);
+    let standby = record.standby.iter().map(|it| &it.location);
     let mut awaited = standby
         .chain([&record.owner])
         .filter(|at| cluster.is_up(&at.host));
