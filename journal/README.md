@@ -144,6 +144,7 @@ apart from those that were found and fixed in one go, which are named `new-*.md`
 | [snapshot schedules](snapshot-schedules.md) | retention counts newer snapshots and not only time; a standby takes its own, and no other copy is sent them |
 | [snapshot times](snapshot-times.md) | old blocks are saved while the image takes the batch before; what a snapshot costs a guest and a move |
 | [snapshot transfer](snapshot-transfer.md) | a replica gets a snapshot as its difference from an instant that it has |
+| [layer indexes](layer-indexes.md) | an index belongs to its layer, and has a budget |
 | [reverts](reverts.md) | a revert waits for no standby, and a disk that is started from before its end waits for an operator |
 | [snapshots](snapshots.md) | a copy releases a snapshot only on the record's word, and the reports say who holds it |
 | [history](history.md) | one chain of appended layers keeps the instants of backups and common points, and only its newest is written |

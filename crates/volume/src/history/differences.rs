@@ -22,6 +22,9 @@ use crate::units::{
     BLOCK_BYTES, BlockBitmap, BlockRange, BlockSet, block_count, in_memory, within,
 };
 
+/// A shorter run is read without a look at the image's holes. It is a judgement.
+const HOLE_BLOCKS_MIN: u64 = 16;
+
 /// Some blocks of an instant.
 #[derive(Clone, Debug)]
 pub struct OldRun {
@@ -221,22 +224,65 @@ impl Differences {
     }
 
     fn read_extra(&mut self, blocks_max: u64) -> io::Result<Option<Vec<OldRun>>> {
-        let (mut wanted, mut left) = (Vec::new(), blocks_max);
-        let end = self.extra.whole_disk().end;
+        let (mut runs, mut wanted, mut left) = (Vec::new(), Vec::new(), blocks_max);
+        let end = (self.extra.whole_disk().end).min(block_count(self.view.size_bytes()));
         while left > 0
             && let Some(run) = self.extra.next_run(BlockRange::new(self.next_extra, end))
         {
+            if let Some(hole) = self.hole_at_start(run)? {
+                (self.next_extra, left) = (hole.end, left - 1);
+                let data = Bytes::new();
+                runs.extend((self.claim(hole).into_iter()).map(|blocks| OldRun {
+                    blocks,
+                    data: data.clone(),
+                }));
+                continue;
+            }
             self.next_extra = run.end.min(run.start + left);
             left -= self.next_extra - run.start;
             wanted.extend(self.claim(BlockRange::new(run.start, self.next_extra)));
         }
         let pieces = Vec::from_iter(wanted.iter().map(|it| it.to_bytes(self.view.size_bytes())));
         let found = (self.view.read_all_with_marks(&pieces)).map_err(io::Error::other)?;
-        let runs = (wanted.into_iter().zip(found)).map(|(blocks, data)| OldRun {
-            blocks,
-            data: padded(data.into()),
-        });
-        Ok((left < blocks_max).then(|| runs.collect()))
+        for (blocks, data) in wanted.into_iter().zip(found) {
+            add_sparsely(&mut runs, blocks.start, &padded(data.into()));
+        }
+        Ok((left < blocks_max).then_some(runs))
+    }
+
+    /// Returns the first of `blocks` if they are a hole in the image, and have been since the instant.
+    fn hole_at_start(&self, blocks: BlockRange) -> io::Result<Option<BlockRange>> {
+        if blocks.len() < HOLE_BLOCKS_MIN {
+            return Ok(None);
+        }
+        // The image comes first, because a block is saved before it changes.
+        let bytes = blocks.to_bytes(self.view.size_bytes());
+        let data = self.view.image().data_in(bytes).next().transpose()?;
+        let Some(hole) = blocks.before(data.map_or(blocks.end, |it| it.start / BLOCK_BYTES)) else {
+            return Ok(None);
+        };
+        let saved = self
+            .view
+            .first_old_data_in(&hole.to_bytes(self.view.size_bytes()))?;
+        Ok(hole.before(saved.map_or(hole.end, |it| it.start / BLOCK_BYTES)))
+    }
+}
+
+/// Adds `data`, which has whole blocks from `first` on, with no data for its zeroes.
+fn add_sparsely(runs: &mut Vec<OldRun>, mut first: u64, data: &Bytes) {
+    let is_zero = |block: &[u8]| block.as_chunks().0.iter().all(|word| *word == [0; 16]);
+    let (zeroes, start) = (
+        Vec::from_iter(data.chunks(in_memory(BLOCK_BYTES)).map(is_zero)),
+        first * BLOCK_BYTES,
+    );
+    for alike in zeroes.chunk_by(|one, other| one == other) {
+        let blocks = BlockRange::new(first, first + alike.len() as u64);
+        let data = match alike[0] {
+            true => Bytes::new(),
+            false => data.slice(within(&blocks.to_bytes(u64::MAX), start)),
+        };
+        runs.push(OldRun { blocks, data });
+        first = blocks.end;
     }
 }
 

@@ -52,6 +52,12 @@ impl History {
             return false;
         } else if rank == Rank::UnwantedLayer {
             return self.merge_some(image);
+        } else if rank == Rank::Index {
+            let mut indexes = self.views().into_iter().flat_map(|it| it.indexes());
+            return indexes.any(|it| {
+                it.try_lock_for(GIVE_WAY_TIMEOUT)
+                    .is_some_and(|mut it| it.give_way())
+            });
         }
         let (views, why) = (self.views(), VolumeError::FrozenViewWithoutRoom.to_string());
         if let Some(view) = (views.iter()).find(|it| rank == Rank::View && it.has_private_blocks())

@@ -14,16 +14,20 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc;
 use futures_util::future::try_join_all;
+use parking_lot::Mutex;
 use tidewater_device::Buffer;
 
+use super::index::Index;
 use crate::error::Corruption;
-use crate::storage::{Completion, File, Limits, Operation, block_on, is_media_error, zeroes};
+use crate::storage::{
+    Completion, Directory, File, Limits, Operation, block_on, is_media_error, zeroes,
+};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory};
 
 const ENTRY_BYTES: usize = 16;
@@ -75,6 +79,7 @@ pub(super) struct Layer {
     length: AtomicU32,
     /// About how much old data those have.
     data_bytes: AtomicU64,
+    index: Mutex<Weak<Mutex<Index>>>,
 }
 
 /// Returns how many entries the segments of a new layer get. Only a simulation's small limits make them fewer than fit.
@@ -104,7 +109,18 @@ impl Layer {
             salt: salt ^ u64::from(serial),
             length: 0.into(),
             data_bytes: 0.into(),
+            index: Mutex::default(),
         }
+    }
+
+    /// Returns the index that the layer's readers share. This does no I/O.
+    pub(super) fn index(&self, directory: &Arc<dyn Directory>) -> Arc<Mutex<Index>> {
+        let shared = &mut *self.index.lock();
+        shared.upgrade().unwrap_or_else(|| {
+            let index = Arc::new(Index::new(directory, self).into());
+            *shared = Arc::downgrade(&index);
+            index
+        })
     }
 
     pub(super) fn length(&self) -> u32 {

@@ -14,19 +14,24 @@ use tidewater_device::{Error, Extent};
 use tidewater_ownership::DiskId;
 
 use super::appender::{Appender, OldBlocks};
-use super::index::{Index, overlay};
+use super::index::Index;
 use super::layer::{Layer, slots_within};
+use super::lookup::{Lookup, overlay};
 use super::unsaved::Needs;
 use super::{History, Holder, ReaderBudget, nameless_file};
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
 use crate::storage::{Rank, expect_room, is_corrupt, is_mismatch, is_out_of_space};
-use crate::units::{BLOCK_BYTES, BlockBitmap, BlockRange, ByteRange, overlap};
+use crate::units::{
+    BLOCK_BYTES, BlockBitmap, BlockRange, BlockSet, ByteRange, in_memory, overlap, within,
+};
 use crate::write_op::WriteOp;
 
 /// A reader of a pin keeps its layer in the chain. This many may do so at different layers, which leaves room for the rest.
 const READ_LAYERS_MAX: usize = 24;
+/// A run of old blocks is followed for at least this many.
+const RUN_BLOCKS: u64 = 8192;
 /// Why a view is disconnected by a large trim.
 pub(super) const TRIMMED: &str = "the guest has trimmed much of it";
 
@@ -70,8 +75,8 @@ pub struct FrozenView {
     /// The disk's size at the instant. The image may grow past this.
     size_bytes: u64,
     source: Source,
-    index: Mutex<Index>,
-    index_bytes: AtomicU64,
+    /// Keeps the indexes that the last read has used. The lock is never held over I/O.
+    indexes: Mutex<Vec<Arc<Mutex<Index>>>>,
     /// How much old data is kept for the view.
     pinned_bytes: AtomicU64,
     pinned_bytes_max: u64,
@@ -208,8 +213,7 @@ impl FrozenView {
             },
             size_bytes,
             source,
-            index: Index::new(&history.directory, size_bytes).into(),
-            index_bytes: 0.into(),
+            indexes: Mutex::default(),
             pinned_bytes: 0.into(),
             pinned_bytes_max: terms.pinned_bytes_max,
             disconnected: OnceLock::new(),
@@ -292,12 +296,39 @@ impl FrozenView {
     /// Like [`Self::read`], for another copy of the disk. A lost sector is no error, but reads as its mark.
     pub fn read_with_marks(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
         self.check()?;
-        self.put_old_blocks_over(self.image.read(bytes.clone())?, bytes)
+        let read = self.image.read(bytes.clone());
+        self.put_old_blocks_over(
+            read.or_else(|error| self.read_unchanged(&bytes, error))?,
+            bytes,
+        )
+    }
+
+    /// Follows an `error` in reading `bytes` of the image. It reads only the parts that this view takes from there.
+    fn read_unchanged(&self, bytes: &ByteRange, error: io::Error) -> io::Result<Vec<u8>> {
+        let saved = self.saved_in(bytes)?;
+        if saved.is_empty() {
+            return Err(error);
+        }
+        let (mut buffer, mut start) = (vec![0; in_memory(bytes.end - bytes.start)], bytes.start);
+        for next in saved
+            .into_iter()
+            .chain(std::iter::once(bytes.end..bytes.end))
+        {
+            let unchanged = std::mem::replace(&mut start, next.end)..next.start;
+            if !unchanged.is_empty() {
+                buffer[within(&unchanged, bytes.start)]
+                    .copy_from_slice(&self.image.read(unchanged.clone())?);
+            }
+        }
+        Ok(buffer)
     }
 
     /// Like [`Self::read_with_marks`], for many `pieces` at once.
     pub(super) fn read_all_with_marks(&self, pieces: &[ByteRange]) -> Result<Vec<Vec<u8>>, Error> {
-        (self.image.read_all(pieces)?.into_iter().zip(pieces))
+        let Ok(found) = self.image.read_all(pieces) else {
+            return (pieces.iter().map(|it| self.read_with_marks(it.clone()))).collect();
+        };
+        (found.into_iter().zip(pieces))
             .map(|(data, bytes)| self.put_old_blocks_over(data.to_vec(), bytes.clone()))
             .collect()
     }
@@ -307,7 +338,7 @@ impl FrozenView {
         let blocks = BlockRange::covering(bytes.clone());
         while (self.private()).is_none_or(|it| it.saved.next_run(blocks).is_some()) {
             let punch_count = self.history().punch_count();
-            let runs = self.with_index(|index, layers| index.locate(layers, blocks));
+            let runs = self.lookup().and_then(|it| it.locate(blocks));
             let overlaid = runs.and_then(|runs| overlay(&runs, &mut buffer, &bytes));
             if overlaid.is_ok() || self.history().punch_count() == punch_count {
                 self.judge(overlaid)?;
@@ -317,20 +348,19 @@ impl FrozenView {
         self.check().map(|()| buffer)
     }
 
-    /// Runs `look` on an index that knows all that has been saved so far, and on its layers.
-    fn with_index<T>(
-        &self,
-        look: impl FnOnce(&Index, &[Arc<Layer>]) -> io::Result<T>,
-    ) -> io::Result<T> {
-        let index = &mut *self.index.lock();
+    /// Returns the view's layers as they are now. This does no I/O.
+    fn lookup(&self) -> io::Result<Lookup> {
         let layers = match &self.source {
             Source::Private(private) => vec![Arc::clone(&private.layer)],
             Source::Chain { serial, .. } => self.history().layers_from(*serial)?,
         };
-        let caught_up = index.catch_up(&layers);
-        self.index_bytes
-            .store(index.memory_bytes(), Ordering::Relaxed);
-        caught_up.and_then(|()| look(index, &layers))
+        let lookup = Lookup::new(&self.history().directory, layers);
+        let _unused = std::mem::replace(&mut *self.indexes.lock(), lookup.indexes());
+        Ok(lookup)
+    }
+
+    pub(super) fn indexes(&self) -> Vec<Arc<Mutex<Index>>> {
+        self.indexes.lock().clone()
     }
 
     /// Passes on the `result` of reading the layers. Damage to those gives the view up, unless nothing else has its instant.
@@ -378,29 +408,47 @@ impl FrozenView {
 
     /// Returns the first part of `bytes` that this view does not take from the image. It blocks, unless the view is a stream's.
     pub(crate) fn first_old_data_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
-        self.with_saved(bytes, |runs| runs.next())
+        if let Some(private) = self.private() {
+            let run = private.saved.next_run(BlockRange::covering(bytes.clone()));
+            return Ok(run.and_then(|run| overlap(&run.to_bytes(self.size_bytes), bytes)));
+        }
+        let has_run = |saved: &BlockSet, end| {
+            (saved.iter().next()).is_some_and(|run| run.end < end || run.len() >= RUN_BLOCKS)
+        };
+        Ok(self.saved_until(bytes, has_run)?.1.into_iter().next())
     }
 
     /// Like [`Self::first_old_data_in`], for all those parts.
     pub(crate) fn saved_in(&self, bytes: &ByteRange) -> io::Result<Vec<ByteRange>> {
-        self.with_saved(bytes, |runs| runs.collect())
+        self.saved_until(bytes, |_, _| false).map(|(_, runs)| runs)
     }
 
-    fn with_saved<T>(
+    /// Returns a start of `bytes` that has `enough_bytes` of such parts, or else all of it, and the parts in that.
+    pub(crate) fn saved_at_start(
         &self,
         bytes: &ByteRange,
-        look: impl FnOnce(&mut dyn Iterator<Item = ByteRange>) -> T,
-    ) -> io::Result<T> {
-        let look = |saved: &BlockBitmap| {
-            let runs = saved.runs(BlockRange::covering(bytes.clone()));
-            Ok(look(&mut runs.filter_map(|run| {
-                overlap(&run.to_bytes(self.size_bytes), bytes)
-            })))
+        enough_bytes: u64,
+    ) -> io::Result<(ByteRange, Vec<ByteRange>)> {
+        self.saved_until(bytes, |saved, _| {
+            saved.iter().map(BlockRange::len_bytes).sum::<u64>() >= enough_bytes
+        })
+    }
+
+    fn saved_until(
+        &self,
+        bytes: &ByteRange,
+        is_enough: impl Fn(&BlockSet, u64) -> bool,
+    ) -> io::Result<(ByteRange, Vec<ByteRange>)> {
+        let blocks = BlockRange::covering(bytes.clone());
+        let (saved, end) = match self.private() {
+            Some(private) => (BlockSet::from_iter(private.saved.runs(blocks)), blocks.end),
+            None => self.lookup()?.saved_until(blocks, is_enough)?,
         };
-        match self.private() {
-            Some(private) => look(&private.saved),
-            None => self.with_index(|index, _| look(&index.present)),
-        }
+        let runs = (saved.iter()).filter_map(|run| overlap(&run.to_bytes(self.size_bytes), bytes));
+        Ok((
+            bytes.start..bytes.end.min(end * BLOCK_BYTES),
+            runs.collect(),
+        ))
     }
 
     /// Has a stream's view keep `blocks` as they are now, and no others. That is its instant.
@@ -539,10 +587,9 @@ impl FrozenView {
         self.pinned_bytes.load(Ordering::Relaxed)
     }
 
-    /// Estimates the memory that the view uses.
+    /// Estimates the memory that the view uses. Indexes have a budget of their own.
     pub(super) fn memory_bytes(&self) -> u64 {
         self.private().map_or(0, |it| it.saved.memory_bytes())
-            + self.index_bytes.load(Ordering::Relaxed)
     }
 
     /// Makes every later read fail with the reason `why`. This frees nothing, and does no I/O.
@@ -562,10 +609,7 @@ impl FrozenView {
             None => self.history().release(&self.image, |_| false),
         };
         self.pinned_bytes.store(0, Ordering::Relaxed);
-        // A read that is under way may be waiting for the drive.
-        if let Some(mut index) = self.index.try_lock() {
-            *index = Index::new(&self.history().directory, self.size_bytes);
-        }
+        let _unused = std::mem::take(&mut *self.indexes.lock());
         if let Err(error) = freed {
             tracing::debug!(%error, "a frozen view's space stays in use for now");
         }

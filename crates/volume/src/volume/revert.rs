@@ -39,7 +39,7 @@ impl Volume {
         let size_bytes = snapshot.size_bytes();
         let (span, changed) = if offset < size_bytes {
             let span = offset..size_bytes.min(offset + SPAN_BYTES_MAX);
-            (span.clone(), snapshot.saved_in(&span)?)
+            snapshot.saved_at_start(&span, READ_BYTES_MAX)?
         } else {
             self.data_from(offset)?
         };

@@ -1,6 +1,7 @@
 //! Replicas come to hold their owner's snapshots, while the guest writes, the streams lag, hosts crash and drives fail.
 
 mod full_standbys;
+mod indexes;
 mod reverts;
 mod shared_drive;
 
@@ -309,6 +310,19 @@ fn an_unreadable_block_that_is_overwritten_costs_the_snapshots_only_that_block()
         story.world.crash(None, Fault::PowerCut);
         let doubted = story.world.volume(None).doubted_snapshots();
         assert_eq!(doubted, [first, second]);
+    });
+}
+
+#[test]
+fn a_bad_sector_in_the_image_fails_only_the_reads_that_need_it() {
+    seeds(0..10, || {
+        let (story, id) = Story::with_snapshot();
+        // The first has been overwritten since the snapshot, and the second has not.
+        story.world.disk(None).make_unreadable(16..17);
+        story.world.disk(None).make_unreadable(80..81);
+        assert_eq!(story.unreadable_blocks(None, id), [10]);
+        let view = story.world.volume(None).open_snapshot(id).unwrap().unwrap();
+        assert!(view.read(512..40_960).unwrap() == story.contents[&id][512..40_960]);
     });
 }
 

@@ -415,7 +415,7 @@ fn any_crash() -> Fault {
     [Fault::Kill, Fault::PowerCut][fastrand::usize(..2)]
 }
 
-fn serve(volume: &Volume) {
+pub(crate) fn serve(volume: &Volume) {
     volume.become_owner().unwrap();
     volume.image().checksums().inspect(|sums| sums.start());
     volume.gate().open();
