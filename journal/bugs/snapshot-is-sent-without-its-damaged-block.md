@@ -1,6 +1,6 @@
 # A snapshot was sent without its damaged block, and the copy that had it was deleted
 
-Date: 2027-01-10. Status: fixed, except for a move back. Found by a model, testing the core.
+Date: 2027-01-10. Status: fixed. Found by a model, testing the core.
 
 **How it showed.** A bit flipped in an owner's layer, and the standby's host was evacuated. The new standby got the snapshot with marks in that block, and the old one, whose snapshot was whole, was deleted. No alert fired.
 A snapshot that was known to have lost a block also lost its alert when its disk moved.
@@ -15,5 +15,4 @@ A receiver of marks doubts that snapshot durably, so it reports the damage once 
 
 **Cost.** The request is new in protocol 13. Before `upgrade finish`, or while its standby is down, a disk with such a snapshot cannot give it to a third copy, and so cannot move there.
 
-**What remains.** The owner's own layer stays damaged. A move back deletes the stale copy's layers as it takes over its image, before the owner has read its own, which the story shows with `return`.
-Keeping those layers in doubt until they have been replaced would close that, at the cost of their room. It was not tried.
+**What remains.** The owner's own layer stays damaged. A move back [now keeps](move-back-sends-every-snapshot-again.md) a former owner's layers.

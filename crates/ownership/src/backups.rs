@@ -135,6 +135,24 @@ impl DiskRecord {
         self.backups.iter().find(|backup| backup.id == id)
     }
 
+    /// Returns whether `copy` should keep an instant that it has for the backup `id`, be it only for its successor.
+    pub fn wants_backup_from(&self, id: BackupId, copy: CopyId) -> bool {
+        let successor = self.retired_copy(copy).and_then(|it| it.successor);
+        let mut keepers = successor.into_iter().chain([copy]);
+        (self.backup(id)).is_some_and(|backup| keepers.any(|it| backup.is_wanted_from(it)))
+    }
+
+    /// Has `successor` export what `former` does. It takes over that copy's files, on the same host.
+    pub(crate) fn pass_exports_on(&mut self, former: CopyId, successor: CopyId) {
+        for backup in &mut self.backups {
+            if let BackupState::Open(exporter) = &mut backup.state
+                && exporter.copy == former
+            {
+                exporter.copy = successor;
+            }
+        }
+    }
+
     /// Returns the backup with this name, if the record lists one.
     pub fn backup_named(&self, name: &BackupName) -> Option<&Backup> {
         self.backups.iter().find(|backup| backup.name == *name)

@@ -1,4 +1,4 @@
-"""The owner's drive was full for a moment, so only the standby holds the snapshot, as `snapshot_lost` says. The registry is then lost, and the controller starts on an empty store.
+"""The owner has lost the file of a snapshot's old blocks, so only the standby holds the snapshot, as `snapshot_lost` says. The registry is then lost, and the controller starts on an empty store.
 It learns the snapshot from the standby's copy, and a moment later stops believing that copy. The copy then expires as the remains of an aborted move do, after
 `--keep-abandoned`, which is ten minutes by default and 3 s here. That deletes the snapshot.
 
@@ -8,11 +8,11 @@ import shutil
 
 from rigs.core_rig import *
 
-ash, birch = Host('ash', drive=True, size='300M'), Host('birch'); controller = start('--keep-abandoned 3s')
+ash, birch = Host('ash'), Host('birch'); controller = start('--keep-abandoned 3s')
 tw('disk create db --size 16M --host ash'); guest = ash.connect('db'); old = fill(guest, 16)
 tw('standby add db --to birch --sync'); await_('the standby', lambda: in_sync('db'))
 export = tw('snapshot create db --name only')['disks'][0]['uri'].split('/', 3)[3]
-ash.drive.fill(); fill(guest, 1); os.remove(f'{ash.dir}/filler')
+fill(guest, 1); guest.shutdown(); time.sleep(3); ash.kill(); os.remove(next(Path(ash.dir).rglob('layer.0'))); ash.boot()
 await_('the alert', lambda: 'snapshot_lost' in alerts()); assert read_disk(birch, export) == old
 if IS_CONTROL: tw('standby remove db')
 else: controller.kill(); shutil.rmtree(f'{ROOT}/store'); controller.boot()

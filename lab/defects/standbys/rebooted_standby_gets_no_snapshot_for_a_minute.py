@@ -14,7 +14,7 @@ tw('snapshot create db --name old'); assert holders_of('old') == ['ash', 'birch'
 birch.p.send_signal(signal.SIGSTOP); order = spawn([BIN, *['snapshot', 'create', 'db', '--name', 'new']], 'order'); time.sleep(0.5)
 if IS_CONTROL: birch.kill()
 else: sh('ip link set birch nomaster'); birch.power_off(); sh('ip link set birch master switch')
-birch.boot(); back = time.time(); fill(guest, 4); assert order.wait() == 0
+birch.boot(); back = time.time(); fill(guest, 4); assert order.wait() in (0, 3) and 'ash' in holders_of('new')
 until(lambda: 'birch' in holders_of('new'), back + 35 - time.time()); hosts, firing = holders_of('new'), alerts(); assert is_current()
 began = time.time(); done = run('standby promote db', 90); seconds = time.time() - began
 verdict('birch' not in hosts or done.returncode, f'35 s after its return the standby was current, lacked the snapshot, and had the alerts {firing}. `standby promote` then took {seconds:.0f} s, and exited {done.returncode}',

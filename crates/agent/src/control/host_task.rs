@@ -206,6 +206,13 @@ async fn take_snapshot(
 async fn check_backup(host: &Host, copy: CopyId, id: BackupId) -> Result<Verified, HostTaskError> {
     if host.copy(copy).is_none() {
         crate::host::drive_watch::await_opened(&host.disks()).await;
+        // A former owner's successor may be about to be made.
+        for (disk, _) in host
+            .records()
+            .filter(|(_, it)| it.role(copy) == Some(tidewater_ownership::Role::Standby))
+        {
+            disk.await_copy(copy).await;
+        }
     }
     host.copy(copy).ok_or(BackupError::Gone)?.open_backup(id)?;
     Ok(Verified::default())

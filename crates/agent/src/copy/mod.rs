@@ -51,7 +51,7 @@ mod watchdog;
 
 pub(crate) use audit::audit_standby;
 pub(crate) use backups::{
-    BackupError, begin_backup, export_for_owner, take_change_record, take_snapshots,
+    BackupError, begin_backup, export_for_owner, lend_snapshots, take_change_record, take_snapshots,
 };
 pub(crate) use change_records::keeps_records;
 pub(crate) use handle::{LocalCopy, LocalRole};

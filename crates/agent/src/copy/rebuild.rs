@@ -2,7 +2,7 @@
 //!
 //! A rebuild is a failover for which the data is fetched first. The standby fences the current
 //! epoch, so that its recovery point is the last of that epoch. The new copy reads that point over
-//! NBD, and asks the registry for the next epoch. A promotion of the standby asks for the same
+//! NBD, fetches the snapshots, and asks the registry for the next epoch. A promotion of the standby asks for the same
 //! epoch, so at most one of the two wins.
 
 use std::io;
@@ -12,11 +12,14 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_ownership::{CopyLocation, Epoch, Event};
+use tidewater_ownership::{CopyLocation, DiskRecord, Epoch, Event};
 use tidewater_transport::Connection;
+use tidewater_version::Version;
+use tidewater_volume::storage::is_out_of_space;
 use tidewater_volume::{ByteRange, WriteOp, crash, pieces};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::backups::fetch_snapshots;
 use super::command::Command;
 use super::handle::LocalCopy;
 use super::point_reader::{
@@ -31,6 +34,8 @@ const SPANS_IN_FLIGHT: u64 = 16;
 /// How long the pieces that the standby cannot read are asked for again. It gives a sector up after 25 s.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// It is a judgement, which allows for a restart of the standby's agent.
+const SNAPSHOT_TRIES_MAX: u32 = 30;
 const WORK: &str = "rebuild it from the standby";
 
 /// On a standby: fences `epoch`, and serves the recovery point that has every write acknowledged in
@@ -50,7 +55,7 @@ pub(crate) async fn lend_point(
 }
 
 /// On the owner's host: fills a copy that the record wants rebuilt, and asks for the disk.
-pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
+pub(super) async fn rebuild_if_asked(copy: &Arc<LocalCopy>) {
     let mut records = copy.record_cache.subscribe();
     let mut backoff = Backoff::up_to(Duration::from_secs(1));
     loop {
@@ -78,11 +83,39 @@ pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
         match fetched {
             Ok(()) => {
                 copy.clear_error(WORK);
+                take_snapshots_along(copy, &standby, epoch).await;
                 copy.raise(Event::Rebuilt(epoch)).await;
             }
             Err(error) => copy.set_error(WORK, error),
         }
         backoff.pause().await;
+    }
+}
+
+/// Fetches the standby's snapshots. Guests wait for that, so after a few failures in a row those stay on the standby alone.
+async fn take_snapshots_along(copy: &Arc<LocalCopy>, standby: &CopyLocation, epoch: Epoch) {
+    let is_wanted =
+        |it: Arc<DiskRecord>| it.is_rebuilding(copy.id()) && !it.snapshots.taken.is_empty();
+    let mut failures = 0;
+    while failures < SNAPSHOT_TRIES_MAX
+        && copy.record_cache.record().is_some_and(is_wanted)
+        && copy.context.has_version(Version::ADDITIONS)
+        && !copy.may_own()
+    {
+        let count = copy.volume.snapshots().len();
+        let Err(error) = Box::pin(fetch_snapshots(copy, standby, epoch)).await else {
+            return;
+        };
+        tracing::warn!(%error, "cannot fetch the standby's snapshots");
+        if is_out_of_space(&error) {
+            return;
+        }
+        failures = if copy.volume.snapshots().len() > count {
+            0
+        } else {
+            failures + 1
+        };
+        sleep(RETRY_INTERVAL).await;
     }
 }
 

@@ -232,7 +232,8 @@ impl CopyStore {
             pass_on_overwritten(&old, &directory);
             // A successor without a recovery point discards these, because it cannot trust the image.
             let checksums = CHECKSUM_FILES.map(Into::into);
-            for name in tidewater_volume::pin_files(&old)?.iter().chain(&checksums) {
+            let (backups, pins) = (Volume::backup_files(), tidewater_volume::pin_files(&old)?);
+            for name in backups.iter().chain(&pins).chain(&checksums) {
                 if old.0.join(name).try_exists()? {
                     fs::rename(old.0.join(name), directory.0.join(name))?;
                 }

@@ -57,6 +57,8 @@ pub(super) enum Grant {
     },
     /// Read this standby's recovery point, to rebuild the owner.
     Fetch { copy: Arc<LocalCopy>, epoch: Epoch },
+    /// Be sent this standby's snapshots, for the same purpose.
+    FetchSnapshots { copy: Arc<LocalCopy> },
     /// Serve a destination's image to its owner.
     Image { copy: Arc<LocalCopy> },
     /// Read this standby's recovery point, as an owner that may have lost its last writes.
@@ -209,7 +211,7 @@ impl PeerAuthorizer {
                     },
                 });
             }
-            PeerRequest::Fetch { from, epoch } => {
+            PeerRequest::Fetch { from, epoch } | PeerRequest::FetchSnapshots { from, epoch } => {
                 let is_requested = |record: &DiskRecord| {
                     is_owner(peer, record.owner.copy, record)
                         && record.is_rebuilding(from)
@@ -221,9 +223,11 @@ impl PeerAuthorizer {
                 let record = self.record(&disk, is_requested).await?;
                 let refusal =
                     PeerResponse::Forbidden("the record asks for no such rebuilding".into());
-                return is_requested(&record)
-                    .then_some(Grant::Fetch { copy, epoch })
-                    .ok_or(refusal);
+                return match (is_requested(&record), &hello.request) {
+                    (false, _) => Err(refusal),
+                    (true, PeerRequest::Fetch { .. }) => Ok(Grant::Fetch { copy, epoch }),
+                    (true, _) => Ok(Grant::FetchSnapshots { copy }),
+                };
             }
             PeerRequest::Tail { from, position } => {
                 let may_read = |record: &DiskRecord| {

@@ -259,6 +259,13 @@ pub enum PeerRequest {
         /// The copy that is being rebuilt.
         from: CopyId,
     },
+    /// A copy that has been rebuilt up to its recovery point wants the standby to send it the snapshots.
+    FetchSnapshots {
+        /// The copy that is being rebuilt.
+        from: CopyId,
+        /// The epoch that the standby has fenced.
+        epoch: Epoch,
+    },
 }
 
 /// A connection to a plain export, as its host describes it to an owner.
@@ -620,6 +627,7 @@ fn protect(connection: &mut Connection, hello: &PeerHello, version: Version) {
         | WriterOf { .. }
         | InheritTickets(_)
         | Snapshots { .. }
+        | FetchSnapshots { .. }
         | RetiredIsGuestRunning
         | RetiredBoot
         | RetiredHasHypervisor => false,

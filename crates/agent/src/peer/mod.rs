@@ -80,6 +80,7 @@ async fn serve_grant(mut connection: Connection, grant: Grant, host: &Host) -> i
             copy::take_change_record(copy, id, position, connection).await
         }
         Grant::Snapshots { copy } => copy::take_snapshots(copy, connection).await,
+        Grant::FetchSnapshots { copy } => copy::lend_snapshots(copy, connection).await,
         Grant::Point { copy } => copy::lend_writes(copy, connection).await,
         Grant::Image { copy } => copy::lend_image(copy, connection).await,
         Grant::Tail { copy, position } => copy::lend_tail(copy, position, connection).await,

@@ -48,6 +48,7 @@ impl DiskRecord {
     /// before it lost the disk. After a failover that is not so.
     fn name_successor(&mut self, former_owner: CopyId, job: &Move) -> Result<(), Refusal> {
         self.retired_mut(former_owner)?.successor = Some(job.successor);
+        self.pass_exports_on(former_owner, job.successor);
         Ok(())
     }
 

@@ -8,6 +8,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -35,6 +36,7 @@ pub(super) struct Doubt {
     count: Mutex<u64>,
     /// The doubted snapshots that have just been received, so that their owner has none better.
     incomplete: Mutex<Vec<SnapshotId>>,
+    is_inherited: AtomicBool,
 }
 
 impl Doubt {
@@ -54,6 +56,7 @@ impl Doubt {
             renewed: renewed.into(),
             count: 0.into(),
             incomplete: Mutex::default(),
+            is_inherited: false.into(),
         })
     }
 }
@@ -103,6 +106,16 @@ impl History {
     /// Whether the snapshot `id` has been received with lost blocks since the last reason for doubt. This never waits for I/O.
     pub(crate) fn is_incomplete(&self, id: SnapshotId) -> bool {
         self.doubt.incomplete.lock().contains(&id)
+    }
+
+    /// Whether all the snapshots have come with the image, from a former owner. None then rests on what a checkpoint has said.
+    pub(crate) fn is_inherited(&self) -> bool {
+        self.doubt.is_inherited.load(SeqCst)
+    }
+
+    /// Sets that. A restart forgets it, which only has the snapshots sent again.
+    pub(crate) fn set_inherited(&self, is_inherited: bool) {
+        self.doubt.is_inherited.store(is_inherited, SeqCst);
     }
 
     /// Whether the snapshot `id` is in doubt, if this copy holds it. This never waits for I/O.

@@ -36,6 +36,7 @@ impl Insertion {
     pub(crate) fn begin(anchor: Arc<FrozenView>, size_bytes: u64) -> io::Result<Self> {
         // The anchor may be merged into this layer, and earlier instants may need all of it.
         let (image, size_bytes) = (anchor.image(), size_bytes.max(anchor.size_bytes()));
+        image.history().set_inherited(false);
         let layer = (image.history()).change(image, |chain| chain.begin_incoming(size_bytes))?;
         Ok(Self {
             anchor,

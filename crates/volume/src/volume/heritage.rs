@@ -41,6 +41,9 @@ struct Parting {
 #[derive(Clone, Debug)]
 pub struct Heritage {
     parting: Option<Parting>,
+    /// Whether the snapshots are right even without the audit that follows a checkpoint. They are if they were an owner's, and
+    /// if every block that they share with the image has a checksum, which is checked before that block is saved.
+    has_sound_snapshots: bool,
 }
 
 impl Heritage {
@@ -48,7 +51,7 @@ impl Heritage {
     #[must_use]
     pub fn filter_checkpoint(self, is_useful: impl FnOnce(&Checkpoint) -> bool) -> Self {
         let parting = self.parting.filter(|it| is_useful(&it.checkpoint));
-        Self { parting }
+        Self { parting, ..self }
     }
 }
 
@@ -95,7 +98,11 @@ impl Volume {
         match parting.ok().flatten() {
             Some(parting) if !fits(&parting) => None,
             None if !self.doubt.fits_retirement(&self.identity) => None,
-            parting => Some(Heritage { parting }),
+            parting => Some(Heritage {
+                parting,
+                has_sound_snapshots: self.epochs().won > Epoch::UNINITIALIZED
+                    && (self.image.checksums()).is_some_and(|it| it.unchecked_bytes() == 0),
+            }),
         }
     }
 
@@ -120,7 +127,10 @@ impl Volume {
             )?;
             state.checkpoint = Some(parting.checkpoint);
         }
-        Self::create_with(directory, identity, state)
+        let keeps_history = state.checkpoint.is_some() || heritage.has_sound_snapshots;
+        let heir = Self::create_with(directory, identity, state, keeps_history)?;
+        (heir.image.history()).set_inherited(heritage.has_sound_snapshots);
+        Ok(heir)
     }
 
     /// Removes what an earlier copy in `directory` has said about the image.

@@ -176,24 +176,25 @@ impl Volume {
             size_bytes,
             ..State::default()
         };
-        Self::create_with(directory, identity, state)
+        Self::create_with(directory, identity, state, false)
     }
 
+    /// It `keeps_history` only if the image is known to be as its last copy left it.
     fn create_with(
         directory: Arc<dyn Directory>,
         identity: &Identity,
         state: State,
+        keeps_history: bool,
     ) -> io::Result<Self> {
         let size_bytes = state.size_bytes;
-        let is_heir = directory
-            .open(Path::new(crate::replica::INHERITED_FILE))?
-            .is_some();
-        // Only an image that comes with its recovery point or its checkpoint stays as its last copy left it.
-        if state.point.is_none() && (state.checkpoint.is_none() || !is_heir) {
+        if !keeps_history {
             snapshots::distrust(&*directory)?;
             remove_history(&*directory)?;
         }
-        stored_backups::distrust(&*directory)?;
+        // Only a successor goes on exporting them.
+        if state.point.is_none() {
+            stored_backups::distrust(&*directory)?;
+        }
         let image = match image_file::open_and_lock(&*directory, identity)? {
             Some(image) => image,
             None => directory.create(&identity.image)?,

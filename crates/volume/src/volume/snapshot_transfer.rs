@@ -89,6 +89,18 @@ impl Volume {
         Some(self.snapshots_in_order().into_iter().rfind(wanted)?.id)
     }
 
+    /// Returns the last that is `wanted` and that another copy, which `holds` these, lacks. It comes with the next, as its anchor.
+    fn newest_lacking(
+        &self,
+        holds: &[SnapshotId],
+        wanted: impl Fn(&Snapshot) -> bool,
+    ) -> Option<(Snapshot, Option<Snapshot>)> {
+        let mut in_order = self.snapshots_in_order();
+        in_order.retain(wanted);
+        let index = in_order.iter().rposition(|it| !holds.contains(&it.id))?;
+        Some((in_order[index].clone(), in_order.get(index + 1).cloned()))
+    }
+
     /// Whether this owner has recorded that `peer` has made a whole pass durable. This never waits for I/O.
     pub fn has_filled(&self, peer: CopyId) -> bool {
         let peer_tracker = self.tracker().and_then(|it| it.peer_tracker(peer));
@@ -189,12 +201,9 @@ impl SnapshotSender {
         holds: &[SnapshotId],
         wanted: impl Fn(&Snapshot) -> bool,
     ) -> io::Result<Option<Self>> {
-        let mut in_order = volume.snapshots_in_order();
-        in_order.retain(wanted);
-        let Some(index) = in_order.iter().rposition(|it| !holds.contains(&it.id)) else {
+        let Some((snapshot, anchor)) = volume.newest_lacking(holds, wanted) else {
             return Ok(None);
         };
-        let (snapshot, anchor) = (in_order[index].clone(), in_order.get(index + 1));
         let tracker = volume.tracker().ok_or(VolumeError::TrackingStopped)?;
         let peer_tracker = (tracker.peer_tracker(peer)).ok_or(VolumeError::TrackingStopped)?;
         tracker.apply_staged()?;
@@ -214,8 +223,39 @@ impl SnapshotSender {
         let is_known = first.lineage == last.lineage
             && first.durable_cursor >= blocks
             && last.durable_cursor >= blocks;
+        Ok(Some(Self {
+            resume_state: is_known.then_some(last),
+            lacking: lacking.into(),
+            ..Self::new(volume, snapshot, anchor, position)?
+        }))
+    }
+
+    /// Like [`Self::begin`], on a standby. The other copy's image must be this one's recovery point.
+    pub fn begin_on_standby(
+        volume: &Arc<Volume>,
+        holds: &[SnapshotId],
+        wanted: impl Fn(&Snapshot) -> bool,
+    ) -> io::Result<Option<Self>> {
+        let Some((snapshot, anchor)) = volume.newest_lacking(holds, wanted) else {
+            return Ok(None);
+        };
+        // This brings the image to that point, so that the layers have all that differs.
+        let view = volume.replica.open_frozen_view(0)?;
+        let position = view.ok_or(VolumeError::StandbyElsewhere)?.point().position;
+        Self::new(volume, snapshot, anchor, position).map(Some)
+    }
+
+    fn new(
+        volume: &Arc<Volume>,
+        snapshot: Snapshot,
+        anchor: Option<Snapshot>,
+        position: Position,
+    ) -> io::Result<Self> {
+        let blocks = block_count(snapshot.size_bytes);
         // The layers are in another order than their instants if this copy once held a snapshot that its owner lacked.
-        let smaller = anchor.filter(|it| it.size_bytes < snapshot.size_bytes);
+        let smaller = anchor
+            .as_ref()
+            .filter(|it| it.size_bytes < snapshot.size_bytes);
         let beyond_anchor = BlockRange::new(
             smaller.map_or(blocks, |it| it.size_bytes / BLOCK_BYTES),
             blocks,
@@ -223,7 +263,7 @@ impl SnapshotSender {
         let anchor = anchor.map(|it| it.id);
         let bytes = (volume.image.history())
             .bytes_between(Holder::Snapshot(snapshot.id), anchor.map(Holder::Snapshot))?;
-        Ok(Some(Self {
+        Ok(Self {
             volume: Arc::clone(volume),
             offer: SnapshotOffer {
                 number: volume.directory.salt()?,
@@ -232,10 +272,10 @@ impl SnapshotSender {
                 position,
                 bytes,
             },
-            resume_state: is_known.then_some(last),
-            lacking: lacking.into(),
+            resume_state: None,
+            lacking: BlockBitmap::new(0).into(),
             beyond_anchor,
-        }))
+        })
     }
 
     /// Returns what the replica must be told first.

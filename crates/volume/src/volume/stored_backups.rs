@@ -60,6 +60,11 @@ pub(super) fn distrust(directory: &dyn Directory) -> io::Result<()> {
 }
 
 impl Volume {
+    /// Returns the names that the files of a copy's open backups may have. They pass to a successor with the history.
+    pub fn backup_files() -> Vec<PathBuf> {
+        (0..FILES).map(file_name).collect()
+    }
+
     /// Makes backup `id` outlast this process until its view is disconnected, if that was opened as one that
     /// [may last](Terms::may_last). No earlier release can open the copy afterwards. It blocks.
     pub fn keep_backup(&self, id: BackupId, backup: &OpenBackup) -> io::Result<()> {

@@ -92,6 +92,7 @@ impl Volume {
         if state.point.is_none() {
             Self::disown_image(&*directory)?;
         }
-        Self::create_with(directory, identity, state)
+        let keeps_history = state.point.is_some();
+        Self::create_with(directory, identity, state, keeps_history)
     }
 }

@@ -25,8 +25,9 @@ pub(crate) use self::frozen_views::export_for_owner;
 pub(crate) use self::owner::begin_backup;
 pub(super) use self::sharing::keep_shared;
 pub(crate) use self::sharing::take_change_record;
-pub(crate) use self::snapshot_transfer::take_snapshots;
+pub(super) use self::snapshot_transfer::fetch_snapshots;
 pub(super) use self::snapshot_transfer::{ReceivedSnapshots, SentSnapshots, keep_sent};
+pub(crate) use self::snapshot_transfer::{lend_snapshots, take_snapshots};
 use super::handle::LocalCopy;
 use super::open_backups::OpenBackup;
 use crate::context::CachedRecord;
@@ -131,8 +132,7 @@ impl LocalCopy {
         self.backups.0.lock().entry(id).or_insert(open.into());
         self.context.runtime.spawn(async move {
             let is_unwanted = |cached: &Option<CachedRecord>| {
-                let backup = cached.as_ref().map(|cached| cached.record.backup(id));
-                backup.is_some_and(|it| it.is_none_or(|it| !it.is_wanted_from(copy.id())))
+                (cached.as_ref()).is_some_and(|it| !it.record.wants_backup_from(id, copy.id()))
             };
             let mut records = copy.record_cache.subscribe();
             let unwanted = async { records.wait_for(is_unwanted).await.is_ok() };

@@ -338,7 +338,7 @@ impl Replica {
         // A comparison by hash leaves out the blocks that were written with the data that they had.
         self.discard_change_records()?;
         // Snapshots were sent as their differences from what the checkpoint said of the image.
-        if self.point().is_none() {
+        if self.point().is_none() && !self.image.history().is_inherited() {
             self.image.history().doubt_snapshots()?;
         }
         // The image may come from an earlier copy whose sync failed. Pages that were never written

@@ -292,6 +292,40 @@ fn snapshots_follow_their_disk_through_a_promotion_and_a_failover() -> Result<()
     })
 }
 
+#[test]
+fn an_owner_that_is_rebuilt_gets_its_snapshots_back() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, ash) = (KnownDisk::create(cluster, "db", "")?, cluster.node("ash"));
+        disk.protect("--to birch --sync")?;
+        let known = snapshots(&disk, 3)?;
+        wait_until("the standby to be in sync", TIMEOUT, || {
+            Ok(cluster.operate("disk show db")?["standby"]["can_promote"] == true)
+        })?;
+        ash.wipe()?;
+        ash.start()?;
+        wait_for("the disk to be served", TIMEOUT, || disk.change())?;
+        disk.ensure_snapshots("ash", &known)
+    })
+}
+
+#[test]
+fn a_snapshot_that_the_standby_lacks_is_taken_with_exit_3() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        disk.protect("--to birch")?;
+        cluster.node("birch").kill();
+        let taken = cluster
+            .cli()
+            .run(&["snapshot", "create", "db", "--name", "monday"]);
+        let error = taken.err().context("it has exited 0")?;
+        ensure!(
+            error.code == Some(3) && error.message.contains("on birch lacks it"),
+            "{error}"
+        );
+        disk.ensure_snapshots("ash", &[("monday".into(), disk.content())])
+    })
+}
+
 /// Takes a snapshot of a disk that is full of data, and overwrites half of that.
 fn large_snapshot(disk: &KnownDisk, name: &str) -> Result<Known> {
     let pieces = |bytes: u64| (0..bytes / MIB).map(|piece| (piece * MIB, MIB));

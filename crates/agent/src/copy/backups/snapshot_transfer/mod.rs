@@ -14,6 +14,7 @@
 
 mod lost_blocks;
 mod owner;
+mod rebuild;
 mod replica;
 
 use std::io;
@@ -26,6 +27,8 @@ use tidewater_volume::{AnchorState, BlockRange, SnapshotOffer};
 use tokio_util::sync::CancellationToken;
 
 pub(in crate::copy) use self::owner::{SentSnapshots, keep_sent};
+pub(in crate::copy) use self::rebuild::fetch_snapshots;
+pub(crate) use self::rebuild::lend_snapshots;
 pub(in crate::copy) use self::replica::ReceivedSnapshots;
 pub(crate) use self::replica::take_snapshots;
 

@@ -64,7 +64,7 @@ impl LocalCopy {
         self.status.borrow().outgoing.get(&replica).cloned()
     }
 
-    fn wanted_snapshots(&self) -> Vec<SnapshotId> {
+    pub(super) fn wanted_snapshots(&self) -> Vec<SnapshotId> {
         let record = self.record_cache.record();
         let held = self.volume.snapshots().into_iter().map(|it| it.id);
         Vec::from_iter(held.filter(|id| record.as_ref().is_some_and(|it| it.wants_snapshot(*id))))
@@ -284,21 +284,7 @@ impl Session<'_> {
         exchange: &mut Exchange,
         sender: Arc<SnapshotSender>,
     ) -> io::Result<()> {
-        exchange
-            .send(&Request::Offer(sender.offer().clone().into()))
-            .await?;
-        let Reply::Accepted(state) = next_reply(exchange).await? else {
-            return Err(io::ErrorKind::InvalidData.into());
-        };
-        let (received, blocks) = (
-            Mutex::new(Vec::new()),
-            block_count(self.copy.volume.size_bytes()),
-        );
-        exchange
-            .receive_blocks(blocks, |part| received.lock().push(part.clone()))
-            .await?;
-        let shared = Arc::clone(&sender);
-        let differences = unblock(move || shared.accept(&state, &received.into_inner())).await?;
+        let differences = make_offer(self.copy, exchange, &sender).await?;
         let id = sender.offer().snapshot.id;
         // An anchor that has been refused once would be refused for ever.
         self.turn.unfinished = Some(sender);
@@ -413,7 +399,29 @@ impl Outflow {
     }
 }
 
-async fn next_reply(exchange: &mut Exchange) -> io::Result<Reply> {
+/// Makes the offer of `sender`, and returns what the replica must be sent.
+pub(super) async fn make_offer(
+    copy: &LocalCopy,
+    exchange: &mut Exchange,
+    sender: &Arc<SnapshotSender>,
+) -> io::Result<Differences> {
+    let offer = Request::Offer(sender.offer().clone().into());
+    exchange.send(&offer).await?;
+    let Reply::Accepted(state) = next_reply(exchange).await? else {
+        return Err(io::ErrorKind::InvalidData.into());
+    };
+    let (received, blocks) = (
+        Mutex::new(Vec::new()),
+        block_count(copy.volume.size_bytes()),
+    );
+    exchange
+        .receive_blocks(blocks, |part| received.lock().push(part.clone()))
+        .await?;
+    let sender = Arc::clone(sender);
+    unblock(move || sender.accept(&state, &received.into_inner())).await
+}
+
+pub(super) async fn next_reply(exchange: &mut Exchange) -> io::Result<Reply> {
     loop {
         match exchange.receive_with().await?.0 {
             Reply::Busy => {}

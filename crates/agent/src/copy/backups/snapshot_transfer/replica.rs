@@ -70,7 +70,7 @@ pub(crate) async fn take_snapshots(copy: Arc<LocalCopy>, connection: Connection)
 }
 
 /// Drops the unfinished snapshot, and frees its space. It blocks.
-fn drop_unfinished(copy: &LocalCopy) -> io::Result<()> {
+pub(super) fn drop_unfinished(copy: &LocalCopy) -> io::Result<()> {
     let had_any = copy.received_snapshots.unfinished.lock().take().is_some();
     had_any
         .then(|| copy.volume.keep_up_history())
@@ -123,7 +123,7 @@ async fn check(copy: &Arc<LocalCopy>, exchange: &mut Exchange) -> io::Result<()>
 }
 
 /// Says what this copy need not be sent of all that its `owner_holds`. It blocks.
-fn answer(copy: &LocalCopy, owner_holds: &[SnapshotId]) -> io::Result<Reply> {
+pub(super) fn answer(copy: &LocalCopy, owner_holds: &[SnapshotId]) -> io::Result<Reply> {
     let ReceivedSnapshots {
         unfinished,
         refused,
@@ -144,7 +144,7 @@ fn answer(copy: &LocalCopy, owner_holds: &[SnapshotId]) -> io::Result<Reply> {
     })
 }
 
-async fn receive(
+pub(super) async fn receive(
     copy: &Arc<LocalCopy>,
     exchange: &mut Exchange,
     offer: SnapshotOffer,
