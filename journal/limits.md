@@ -25,7 +25,7 @@ Only a witness elsewhere closes it, which a sync standby is. A receipt before ea
 
 ## A postdated certificate that no agent has seen
 
-A guest's certificate is issued offline at 10:00, by a clock that says 10:30, and is not used. Its disk is deleted at 10:10, and another gets the name. In the harmless twin a right clock issues the same bytes at 10:30, for the new disk.
+A guest's certificate is issued offline at 10:00, by a clock that says 10:30, and is not used. Its disk is deleted at 10:10, a restore makes the registry forget it, and another gets the name. In the harmless twin a right clock issues the same bytes at 10:30, for the new disk.
 The cluster first sees either at 10:31, and P121 demands that the twin works. The way out is an operator's word for each certificate of a name that has been used before. The same holds for a guest or a host that is revoked by name.
 It does not help to see the certificate before its date, at 10:20. The twin's issuer is then only ten minutes ahead, and certificates allow clocks an hour.
 
@@ -38,11 +38,6 @@ A tombstone of that version has no name, and its hosts keep none. Events and mov
 
 The registry and every host's data directory are lost, and the authority is not. In the harmless twin the cluster is new, and a guest's certificate was issued before the first controller started, as the manual shows.
 Both have an empty registry, new hosts and the same certificate. The authority is offline and knows of no disk. The way out is a new authority.
-
-## A host that is replaced and not revoked
-
-A new machine takes the name of a host that is down, and the old one's certificate is then used. In the harmless twin an operator is giving the old machine its name back, which the manual allows with the certificate that it has.
-Likewise, P112 lets a removed host return as long as nobody has its name. Either is the same key with the same requests. The way out is `host revoke`, or a removal and then [a successor](bugs/removed-host-poses-as-its-successor.md).
 
 ## An older key whose number nobody has
 

@@ -13,7 +13,7 @@ Only `host revoke` ended a host's certificates. `host remove` cannot do that at 
 ## Fix
 
 The removal stores its time. The transaction that gives the name to another data directory revokes all that was issued until then, unless the newcomer's own certificate is that old.
-A replacement without a removal is [a limit](../limits.md#a-host-that-is-replaced-and-not-revoked).
+A replacement without a removal was [fixed later](replaced-host-poses-as-its-successor.md).
 
 ## Test
 

@@ -899,6 +899,9 @@ pub struct Orders {
     /// The part of this host's uplink that is set aside for migrations of VMs, in bytes per second.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub migration_share: Option<u64>,
+    /// Whether the host soaks after a patch. It then has no guest that would notice a dead drive, so it probes them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_soaking: bool,
     /// The drives that the registry knows this host to have, or to have had.
     #[serde(default, skip_serializing_if = "DriveList::is_empty")]
     pub drives: DriveList,

@@ -74,7 +74,7 @@ pub use machine::ownership::{Action, DurableEpochs, Event, OwnershipMachine, Val
 pub use machine::timing::{Doubling, Timing};
 pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
 pub use memory::{InvalidResumeName, LastStop, Reliance, ResumeName};
-pub use name_reuse::{name_freed_at, with_name_freed_at};
+pub use name_reuse::{NAME_NEVER_FREED, name_freed_at, with_name_freed_at};
 pub use newcomers::{Newcomers, Stamp, Stamps};
 pub use plain_writer::{
     ClientAddress, Place, PlainClient, PlainPeriod, PlainWriter, Rivalry, Seating, Ticket, Tickets,

@@ -63,6 +63,7 @@ pub fn orders(cluster: &Cluster, host: &HostName, unwanted: Option<u64>) -> Opti
     let awaited_report = cluster.catalog.rollouts.awaited_report(host);
     let orders = Orders {
         wants_report: awaited_report.is_some() || cluster.owes_report(host),
+        is_soaking: cluster.is_soaking(host),
         mark: cluster.catalog.mark(),
         rack_grant: moves::rack_grant(cluster, host, peers.keys()),
         migration_share: Some(cluster.catalog.machines.share_of(host)).filter(|rate| *rate > 0),
@@ -89,6 +90,7 @@ pub fn orders(cluster: &Cluster, host: &HostName, unwanted: Option<u64>) -> Opti
         &orders.drives,
         &orders.drive_orders,
         orders.migration_share,
+        orders.is_soaking,
     )
         .hash(&mut hasher);
     let grant = orders.rack_grant.as_ref();

@@ -42,7 +42,7 @@ def restart_controller(word):
     assert until(lambda: len(up()) == 2)
 def certificate(name):
     tls = issue('guest', 'db')
-    if 'ahead' in sys.argv: sp.run([BIN, 'tls', 'issue', CA, '--role', 'guest', '--name', 'db', '--disk-id', tw('disk show db')['id'], '--out', tls], check=False)
+    if 'ahead' in sys.argv or (name == 'second' and is_reuse_known): sp.run([BIN, 'tls', 'issue', CA, '--role', 'guest', '--name', 'db', '--disk-id', tw('disk show db')['id'], '--out', tls], check=False)
     return kept(tls, name)
 def upgrade():
     rig.BIN = tlsrig.BIN = BIN; stop(controllers['one'])
@@ -50,6 +50,7 @@ def upgrade():
     controller(); agent('ash'); agent('birch')
     assert until(lambda: len(up()) == 2)
 
+is_reuse_known = not {'forgotten', 'emptied', 'upgraded', 'returned'} & set(sys.argv)  # Such a disk opens only to a certificate with its id.
 if 'upgraded' in sys.argv: rig.BIN = tlsrig.BIN = releases.version_11_binary()
 start()
 if 'ahead' in sys.argv: restart_controller('ahead')

@@ -1,7 +1,7 @@
 """A cluster under TLS, with a busy tenant whose disk moves and whose agents crash. Strangers, other tenants, every role and a host that has been
 taken over try what docs/security.md denies them. Each refusal has a control, in which the rightful party is let in."""
 from common import *
-from rigs import chain, hostile, peer, rig; import shutil, ssl; from rigs import tlsrig
+from rigs import chain, hostile, peer, rig; import shutil, ssl, subprocess; from rigs import tlsrig
 from rigs.tlsrig import BIN, CA, IP, ROOT, agents, api, issue, tw, up
 
 command, HOSTS, IMPORTS = commander(BIN, rig.ENV), ['ash', 'birch', 'elm'], f'{ROOT}/imports'
@@ -42,7 +42,8 @@ def other_tenants(disk):
     judge(92, not opens(f'{backup}?tls-certificates={theirs}'), 'another tenant opened a backup'); tw(f'backup end db --name {disk} --abandon')
     guest = Guest(disk, Nbd(export('elm', f'follow/{disk}', theirs))); guest.goes_on(); guest.end()
     tw(f'disk delete {disk} --force'); tw(f'disk create {disk} --size {SIZE} --host {show()["owner"]}')
-    judge(92, not opens(export('elm', f'follow/{disk}', theirs)), "a deleted disk's certificate opens the next disk of its name"); theirs = issue('guest', disk)
+    judge(92, not opens(export('elm', f'follow/{disk}', theirs)), "a deleted disk's certificate opens the next disk of its name")
+    subprocess.run([BIN, 'tls', 'issue', CA, '--role', 'guest', '--name', disk, '--disk-id', tw(f'disk show {disk}')['id'], '--out', theirs], check=True, capture_output=True)
     judge(92, not any(eventually(lambda: read_whole(Nbd(export('elm', f'follow/{disk}', theirs))))), 'a new disk has bytes of a deleted one'); tw(f'disk delete {disk} --force')
 
 def roles(_):

@@ -6,6 +6,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidewater_api::agent::{Deletion, Orders};
@@ -76,6 +77,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         replica_proofs,
         host_tasks,
         wants_report,
+        is_soaking,
         examinations,
         ..
     } = orders;
@@ -90,6 +92,10 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     context.drives.learn_fill_limit(fill_limit);
     *context.peers_with_drives.lock() = peers_with_drives;
     *context.replica_proofs.lock() = replica_proofs;
+    context
+        .drives
+        .is_on_trial
+        .store(is_soaking, Ordering::Relaxed);
     context.links.set_rack_grant(rack_grant);
     context.links.set_aside(migration_share.unwrap_or(0));
     let leaving = records.iter().filter_map(|record| {

@@ -29,6 +29,7 @@ mod trial;
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -70,6 +71,8 @@ pub(crate) struct Drives {
     /// Wakes its subscribers when a drive has been attached, labelled or retired, or may be labelled.
     changed: watch::Sender<()>,
     pub orders: watch::Sender<DriveOrders>,
+    /// Whether the host soaks after a patch, so that each look at a drive must reach it.
+    pub is_on_trial: AtomicBool,
 }
 
 #[derive(Debug, Default)]
@@ -161,6 +164,7 @@ impl Drives {
             }),
             changed: watch::Sender::new(()),
             orders: watch::Sender::default(),
+            is_on_trial: AtomicBool::new(false),
         }
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use rustix::io::Errno;
 use tidewater_volume::storage::{LocalDirectory, RESERVE_FILE};
 use tidewater_volume::{Identity, unblock};
 use tokio::time::{sleep, timeout};
@@ -170,7 +171,17 @@ async fn visit(host: &Arc<Host>, mount: usize, must_probe: bool) -> Result<(), P
         return Err(Problem::Stopped);
     }
     super::last_points::keep_on(&drive, host);
-    if must_probe || drive.meter.wants_exercise() {
+    if context.drives.is_on_trial.load(Ordering::Relaxed) {
+        let drive = Arc::clone(&drive);
+        // A lack of room or of direct I/O is no failure of the drive.
+        let probed = unblock(move || drive.probe_both_ways()).await;
+        if let Some(error) = probed
+            .err()
+            .filter(|it| Errno::from_io_error(it) == Some(Errno::IO))
+        {
+            return Err(error.into());
+        }
+    } else if must_probe || drive.meter.wants_exercise() {
         let probe = if must_probe {
             Drive::probe_both_ways
         } else {

@@ -2,7 +2,7 @@
 //! and passes every check of identity.
 
 use jiff::Timestamp;
-use tidewater_ownership::{CopyId, DiskName, DiskRecord, name_freed_at};
+use tidewater_ownership::{CopyId, DiskName, DiskRecord, NAME_NEVER_FREED, name_freed_at};
 use tidewater_transport::{Identity, Role, is_volume_name};
 
 use crate::context::Context;
@@ -37,6 +37,11 @@ pub(crate) fn check_disk(client: Option<&Identity>, record: &DiskRecord) -> Resu
     let why = match (&guest.disk_id, freed_at) {
         (Some(id), _) if id.parse() != Ok(record.id) => {
             format!("is for another disk that was called {name}")
+        }
+        (None, _) if name_freed_at(record.id) == Some(NAME_NEVER_FREED) => {
+            format!(
+                "names no disk's id, and another disk may have been called {name} when it was issued"
+            )
         }
         (None, Some(freed_at)) if guest.issued_at < freed_at => format!(
             "was issued at {}, and another disk may have been called {name} until {freed_at}",

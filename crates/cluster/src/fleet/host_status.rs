@@ -47,6 +47,8 @@ pub struct HostStatus {
     pub undated_since: Option<Seconds>,
     /// Since when this leader has heard this run of the agent without interruption.
     pub up_since: Seconds,
+    /// When this leader first heard this run of the agent, if it had heard an earlier one.
+    pub restarted_at: Option<Seconds>,
     /// The version of the host's entry in the registry, against which the report was checked.
     pub(super) entry: Option<Revision>,
     /// The first of the report's arrivals.
@@ -172,6 +174,13 @@ impl HostStatus {
         let up_since = (previous.as_ref())
             .filter(|it| it.is_up(received) && it.incarnation == report.incarnation)
             .map_or(received, |it| it.up_since);
+        let restarted_at =
+            previous
+                .as_ref()
+                .and_then(|it| match it.incarnation == report.incarnation {
+                    true => it.restarted_at,
+                    false => Some(received),
+                });
         let since = |disk: &DiskName| {
             let previous = previous.as_ref()?;
             let is_new = report.attachments.get(disk) > previous.attachments.get(disk);
@@ -215,6 +224,7 @@ impl HostStatus {
             measured,
             undated_since,
             up_since,
+            restarted_at,
             entry: None,
             newest_arrival: report.arrivals.into_iter().next(),
             agent: report.agent,

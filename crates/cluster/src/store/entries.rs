@@ -256,6 +256,9 @@ pub struct HostEntry {
     /// Whether a patch's hold is its only one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cordoned_for_patch: bool,
+    /// Whether an operator has said that the patch for which it is held no longer runs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_patch_over: bool,
     /// What the host had before the patch for which it is held.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before_patch: Option<Baseline>,

@@ -104,6 +104,7 @@ impl HostEntry {
         Self {
             cordoned: has(Hold::Operator) || has(Hold::Patch),
             is_cordoned_for_patch: has(Hold::Patch) && !has(Hold::Operator),
+            is_patch_over: self.is_patch_over && has(Hold::Patch),
             before_patch: self.before_patch.clone().filter(|_| has(Hold::Patch)),
             ..self.clone()
         }

@@ -157,10 +157,21 @@ impl Cluster<'_> {
         })
     }
 
-    /// Whether nothing is to be placed on `host`, because it is cordoned, is being emptied, or is not registered.
+    /// Whether nothing is to be placed on `host`, because it is set aside, is being emptied or patched, or is not registered.
     pub fn is_closed(&self, host: &HostName) -> bool {
-        self.catalog.hosts.get(host).is_none_or(|it| it.cordoned)
+        self.is_set_aside(host)
             || self.catalog.emptying(host).is_some()
+            || self.catalog.rollouts.is_patching(host)
+    }
+
+    /// Whether `host` takes only what an operator sends there by name, because it is cordoned or soaks.
+    pub fn is_set_aside(&self, host: &HostName) -> bool {
+        self.catalog.hosts.get(host).is_none_or(|it| it.cordoned) || self.is_soaking(host)
+    }
+
+    /// Whether `host` has had a patch that is still on trial.
+    pub fn is_soaking(&self, host: &HostName) -> bool {
+        (self.catalog.rollouts.active()).any(|it| it.is_soaking(host, self.soak))
     }
 
     /// The latest report of `host`, however old it is.

@@ -342,9 +342,9 @@ impl Scheduler {
             .iter_mut()
             .zip(&survey.groups)
             .enumerate();
-        for (index, (group, facts)) in groups
-            .filter(|(_, (it, facts))| (facts.is_hindered || facts.has_failed) && !it.is_pinned)
-        {
+        for (index, (group, facts)) in groups.filter(|(_, (it, facts))| {
+            (facts.is_hindered.contains(&true) || facts.has_failed) && !it.is_pinned
+        }) {
             let since = former.get(&facts.key).copied().unwrap_or_else(Instant::now);
             self.hindered.insert(facts.key.clone(), since);
             let link = survey.fleet.hosts[group.places[0].host].bytes_per_second;
@@ -355,8 +355,9 @@ impl Scheduler {
                         copies.data_bytes * (1.0 - it.share_left) / link,
                     );
                     let patience = patience_seconds(spent, to.room_bytes + to.freeing_bytes);
-                    it.to != copies.host
-                        && (facts.has_failed || since.elapsed().as_secs_f64() >= patience)
+                    let is_stuck =
+                        facts.is_hindered[place] && since.elapsed().as_secs_f64() >= patience;
+                    it.to != copies.host && (facts.has_failed || is_stuck)
                 };
                 if let Some(transfer) = copies.transfer.take_if(is_overdue) {
                     let slot = Slot {

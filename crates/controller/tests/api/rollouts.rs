@@ -630,3 +630,93 @@ async fn a_host_is_not_safe_to_power_off_during_its_patch_nor_after_that_has_fai
     })
     .await;
 }
+
+/// Whether any command that chooses a host by itself puts a copy on `ash`, which has the most room.
+async fn is_chosen(cluster: &Cluster, disk: &str) -> bool {
+    let (client, ash) = (&cluster.client, name("ash"));
+    let request = serde_json::from_value(json!({"name": disk, "size_bytes": 1 << 20})).unwrap();
+    let created = client.create_disk(&request).await.unwrap();
+    if created.owner == ash {
+        return true;
+    }
+    let anywhere = StartEvacuation {
+        dry_run: true,
+        ..evacuations::of(created.owner.as_str())
+    };
+    let plan = client.evacuate(&anywhere).await.unwrap();
+    client
+        .add_standby(&name(disk), &serde_json::from_value(json!({})).unwrap())
+        .await
+        .unwrap();
+    plan.moves.iter().any(|it| it.to == ash)
+        || cluster.record(disk).await.hosts().any(|it| *it == ash)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn at_no_stage_of_its_patch_is_a_host_chosen_or_called_safe() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let (client, ash) = (&cluster.client, name("ash"));
+        let mut request = of(&["ash", "aspen"], RolloutOptions::default());
+        request.safeguards.soak_seconds = Some(3600.0);
+        request.safeguards.check = true;
+        // The emptiest host is the canary.
+        for host in ["aspen", "beech", "birch"] {
+            cluster.create(host, host).await;
+        }
+        let id = client.start_rollout(&request).await.unwrap().id;
+        let expect_closed = async |stage: &str, takes_named: bool| {
+            assert!(!is_chosen(&cluster, stage).await, "{stage}");
+            let shown = client.host(&ash).await.unwrap();
+            assert!(
+                !shown.safe_to_power_off && !cluster.host("ash").await.safe_to_power_off,
+                "{stage}"
+            );
+            if !takes_named {
+                assert!(
+                    client.start_move(&move_to(stage, "ash")).await.is_err(),
+                    "{stage}"
+                );
+                assert_refused(client.uncordon_host(&ash).await, &id);
+            }
+        };
+        let ready = host_in(&cluster, &id, RolloutHostState::Ready).await;
+        assert_eq!(ready.name, ash);
+        expect_closed("ready", false).await;
+        let next = client.host(&name("aspen")).await.unwrap();
+        assert!(
+            next.unsafe_reasons[0].contains("about to patch"),
+            "{next:?}"
+        );
+        until(async || take(&cluster, &id, "ash").await.ok()).await;
+        expect_closed("down", false).await;
+        client
+            .finish_host(&id, &ash, &FinishHost::default())
+            .await
+            .unwrap();
+        let since = until(async || {
+            host_in(&cluster, &id, RolloutHostState::Down)
+                .await
+                .check_due
+        })
+        .await;
+        expect_closed("unchecked", false).await;
+        let passed = CheckedHost {
+            since,
+            failure: None,
+        };
+        client.report_check(&id, &ash, &passed).await.unwrap();
+        host_in(&cluster, &id, RolloutHostState::Done).await;
+        expect_closed("soaking", true).await;
+        let failure = FinishHost {
+            failure: Some("no".to_owned()),
+            worker: None,
+        };
+        client.finish_host(&id, &ash, &failure).await.unwrap();
+        expect_closed("failed", true).await;
+        // An evacuation cordons it, but says nothing about its patch.
+        client.evacuate(&evacuations::of("ash")).await.unwrap();
+        expect_closed("evacuated", true).await;
+    })
+    .await;
+}

@@ -1,12 +1,13 @@
 //! Keeps the certificates of a disk's guests from opening a later disk of its name.
 //!
-//! A new disk's id says when its name was last freed, and agents refuse it to any older certificate. So a deletion adds
-//! nothing to the revocations, which every host is sent. Where the registry cannot tell whether the name has been used,
-//! it takes the latest time at which it could have been.
+//! A disk whose name is known to have been used opens only to certificates that name its id, because a date is only as good
+//! as its issuer's clock. Where the registry cannot tell whether the name has been used, it takes the latest time at which
+//! it could have been, and agents refuse any older certificate. The new disk's id says which it is. So a deletion adds
+//! nothing to the revocations, which every host is sent.
 //!
-//! For example, `db` is deleted on Monday and `web` on Tuesday, and both names are used again on Wednesday. The new `db`
-//! refuses what was issued before Monday. If the registry was restored on Tuesday night, it may have forgotten a `db`, so
-//! the new one refuses all that was issued before the restore.
+//! For example, `db` is deleted on Monday, the registry restarts cold on Tuesday, and `db` and `web` are made on Wednesday.
+//! The guest of `db` needs a certificate with its id. The registry may have forgotten a `web`, so that one refuses all that
+//! was issued before Tuesday.
 
 use std::collections::BTreeSet;
 
@@ -14,14 +15,26 @@ use jiff::{SignedDuration, Timestamp};
 use tidewater_api::Revocation;
 use tidewater_cluster::store::{Catalog, Generation, RegistryUpdate, Tombstone, revocation_id};
 use tidewater_cluster::{Cluster, clock, own_name};
-use tidewater_ownership::{DiskId, DiskName, DiskRecord};
+use tidewater_ownership::{DiskId, DiskName, DiskRecord, NAME_NEVER_FREED};
 use tidewater_transport::{Role, Serial};
 
 /// A stored time that is further ahead than this is from a clock that was wrong. Certificates allow clocks as much.
 const SKEW_MAX: SignedDuration = SignedDuration::from_hours(1);
 
+/// The Unix time in milliseconds from which a certificate without a disk's id opens a new disk of this `name`.
+pub(super) fn trusted_from(cluster: &Cluster, name: &DiskName) -> u64 {
+    let is_namesake = |id| (cluster.catalog.tombstones.get(&id)).is_none_or(|it| it.name.is_some());
+    match former_disks(cluster, name).any(|(id, _)| is_namesake(id)) {
+        true => NAME_NEVER_FREED,
+        // The time is rounded up.
+        false => (freed_at(cluster, name).as_millisecond() + 1)
+            .max(0)
+            .unsigned_abs(),
+    }
+}
+
 /// The latest time at which a disk that is gone, or is now listed under another name, can have had `name`.
-pub(super) fn freed_at(cluster: &Cluster, name: &DiskName) -> Timestamp {
+fn freed_at(cluster: &Cluster, name: &DiskName) -> Timestamp {
     let (catalog, now) = (cluster.catalog, Timestamp::now());
     let forgotten = (catalog.generation.as_ref())
         .filter(|generation| may_have_forgotten(catalog, generation))

@@ -145,13 +145,10 @@ fn copy_of(
 }
 
 /// The host on which the VM runs or, failing that, the host that has the VM's largest disk or is about to
-/// get it. A host that is cordoned or being evacuated is passed over.
+/// get it. A host that is closed is passed over.
 fn host_of_vm<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostName> {
     let catalog = cluster.catalog;
-    let is_open = |host: &HostName| {
-        catalog.hosts.get(host).is_none_or(|entry| !entry.cordoned)
-            && catalog.emptying(host).is_none()
-    };
+    let is_open = |host: &HostName| !catalog.hosts.contains_key(host) || !cluster.is_closed(host);
     let disks = catalog.of_vm(vm).map(|record| {
         let destination = record.foreground_move().map(|job| &job.to.host);
         (record.size_bytes, destination.unwrap_or(&record.owner.host))
@@ -219,9 +216,8 @@ fn new_disk_id(cluster: &Cluster, name: &DiskName) -> DiskId {
     // A host can make up an id. One that is a century ahead is ignored, so that the times cannot run out.
     const CENTURY_MILLIS: u128 = 100 * 365 * 24 * 3600 * 1000;
     const MILLISECOND: u128 = 1 << 80;
-    // The time is rounded up.
-    let freed_at = super::name_reuse::freed_at(cluster, name).as_millisecond() + 1;
-    let id = with_name_freed_at(DiskId::now_v7(), freed_at.max(0).unsigned_abs()).as_u128();
+    let freed_at = super::name_reuse::trusted_from(cluster, name);
+    let id = with_name_freed_at(DiskId::now_v7(), freed_at).as_u128();
     let limit = DiskId::from_u128(id + CENTURY_MILLIS * MILLISECOND);
     let highest = cluster
         .catalog

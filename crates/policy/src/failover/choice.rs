@@ -177,7 +177,7 @@ pub(super) fn standbys_host(
         return Some(Obstacle::StandbyLost(host.clone()));
     }
     let patching = || Obstacle::Standby(PromotionObstacle::Patching(host.clone()));
-    cluster.catalog.rollouts.is_patching(host).then(patching)
+    cluster.catalog.rollouts.expects_reboot(host).then(patching)
 }
 
 /// Whether the host that is to serve the disk may have died together with the lost ones, and so only seems to be up.

@@ -173,7 +173,7 @@ fn choose_host<'a>(
         let memory = compute.room_for(vm).memory_bytes;
         let here = (cluster.catalog.of_vm(vm)).filter(|record| record.owner.host == *host);
         let bytes_here: u64 = here.map(|record| record.size_bytes).sum();
-        let is_open = !cluster.catalog.hosts.get(host)?.cordoned;
+        let is_open = !cluster.is_closed(host);
         // A domain that is active there would be taken for the restarted machine. A migration's destination
         // may get such a domain at any moment, whatever it has reported.
         let is_usable = !lost.includes(cluster, host)

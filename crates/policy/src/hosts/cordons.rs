@@ -3,12 +3,35 @@
 
 use tidewater_cluster::store::rollouts::Baseline;
 use tidewater_cluster::store::{Hold, HostEntry, RegistryUpdate};
-use tidewater_cluster::{ApiResult, Cluster};
+use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::{DriveId, HostName};
+use tidewater_version::Version;
 
 /// The `entry` of `host`, once an operator has cordoned it.
 pub fn cordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) -> HostEntry {
     add_hold(cluster, host, entry, Hold::Operator)
+}
+
+/// Like [`cordoned`], for the order that names only this host. It also says that a patch which was given up no longer runs.
+pub fn cordoned_by_name(cluster: &Cluster, host: &HostName, entry: &HostEntry) -> HostEntry {
+    HostEntry {
+        is_patch_over: entry.has(Hold::Patch)
+            && cluster.catalog.cluster_version() >= Version::ADDITIONS,
+        ..cordoned(cluster, host, entry)
+    }
+}
+
+/// The `entry` of `host`, once an operator has opened it. That is refused while it would stay closed for a rollout.
+pub fn uncordoned(cluster: &Cluster, host: &HostName, entry: &HostEntry) -> ApiResult<HostEntry> {
+    let rollouts = &cluster.catalog.rollouts;
+    match rollouts.holding(host).map(|it| it.id()) {
+        Some(id) if rollouts.is_patching(host) || !entry.cordoned => {
+            Err(ApiError::conflict(format!(
+                "{host} is out for its patch in rollout {id}, which opens it once it is done. See `tidewater rollout show {id}`"
+            )))
+        }
+        _ => Ok(lifted(entry, &[Hold::Operator, Hold::Patch])),
+    }
 }
 
 /// The `entry` of `host`, once its patch has been given up. Any later rollout demands what it had `before`.
@@ -19,6 +42,7 @@ pub(crate) fn held_for_patch(
     before: Option<&Baseline>,
 ) -> HostEntry {
     HostEntry {
+        is_patch_over: false,
         before_patch: Some(before.cloned().unwrap_or_default()),
         ..add_hold(cluster, host, entry, Hold::Patch)
     }

@@ -6,7 +6,7 @@ mod removal;
 mod retiring;
 mod succession;
 
-pub use self::cordons::{cordon_drive, cordoned, lifted};
+pub use self::cordons::{cordon_drive, cordoned, cordoned_by_name, lifted, uncordoned};
 pub(crate) use self::cordons::{held_for_patch, is_held_for_patch, note_guests};
 pub use self::registration::register;
 pub use self::removal::removal_steps;

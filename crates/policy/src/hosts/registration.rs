@@ -83,6 +83,7 @@ pub fn register(
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
         is_cordoned_for_patch: known.is_some_and(|entry| entry.is_cordoned_for_patch),
+        is_patch_over: known.is_some_and(|entry| entry.is_patch_over),
         before_patch: known.and_then(|entry| entry.before_patch.clone()),
         cordoned_drives: known
             .map(|it| it.cordoned_drives.clone())
@@ -103,7 +104,9 @@ pub fn register(
             "{host} joins with version {} as {new:?}",
             report.protocol_version
         ));
-    let edit = revoke_predecessor(cluster, edit, host, report, certificate);
+    let replaced = (known.map(|it| &it.value))
+        .filter(|it| it.directory.is_some() && it.directory != directory);
+    let edit = revoke_predecessor(cluster, edit, host, replaced, report, certificate);
     Ok(roll_call::store_arrivals(
         cluster.catalog,
         edit,

@@ -12,6 +12,7 @@ use tidewater_planner::{Claim, Stake, steering};
 use super::claims::{claim, gives_way, stake};
 use super::demand::{Demand, Target, concerning, covers, demand, must_stay};
 use super::homes::{home, standbys_host};
+use crate::hosts;
 use crate::standbys::mending;
 
 /// Where a group should be.
@@ -60,6 +61,8 @@ pub(crate) enum Fate<'a> {
     Left,
     /// Its own intent no longer wants it, for this reason.
     Unwanted(String),
+    /// It is withdrawn for this reason, and its intent may make another.
+    Misdirected(String),
 }
 
 /// What one intent wants of one disk.
@@ -225,6 +228,8 @@ impl<'a> Contest<'a> {
             return Fate::Inherited(heir.intent);
         } else if let Some(reason) = why_unwanted(self.cluster, record, job) {
             return Fate::Unwanted(reason);
+        } else if let Some(reason) = why_misdirected(self.cluster, record, job) {
+            return Fate::Misdirected(reason);
         }
         match mover {
             Some(bid) if bid.has_move() => Fate::Steered,
@@ -316,6 +321,19 @@ fn why_unwanted(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<St
     ))
 }
 
+/// Why the intent that made `job` must not take the disk to that host, although it may yet move it.
+fn why_misdirected(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
+    let intent = cluster.catalog.intents.get(job.evacuation.as_ref()?)?;
+    let (from, to) = (&record.owner.host, &job.to.host);
+    let is_suspect = || hosts::is_held_for_patch(cluster, to) || cluster.is_soaking(to);
+    if (intent.put()).is_some_and(|it| it.disks.is_empty() && it.owner.as_ref() == Some(from)) {
+        Some(format!("its order now leaves it on {from}"))
+    } else {
+        (!intent.ignores_cordon() && is_suspect())
+            .then(|| format!("{to} has a patch that has failed, or is on trial"))
+    }
+}
+
 /// The disk's move, if `intent` has made it.
 pub(super) fn own_move<'a>(intent: &Intent, record: &'a DiskRecord) -> Option<&'a Move> {
     (record.moving.as_ref()).filter(|job| job.evacuation.as_ref() == Some(&intent.id))
@@ -348,7 +366,10 @@ impl<'a> Bid<'a, '_> {
 impl<'a> DiskGoal<'a> {
     /// The intent that may make or steer the disk's move now.
     pub(crate) fn mover(&self) -> Option<&'a Intent> {
-        let is_free = !matches!(self.fate, Some(Fate::Left | Fate::Unwanted(_)));
+        let is_free = !matches!(
+            self.fate,
+            Some(Fate::Left | Fate::Unwanted(_) | Fate::Misdirected(_))
+        );
         Some(self.owner.as_ref().filter(|_| is_free)?.intent)
     }
 }

@@ -254,6 +254,7 @@ impl World {
             Fate::GivesWay => format!("gives way to {}", mover()),
             Fate::Left => "left".to_owned(),
             Fate::Unwanted(_) => "unwanted".to_owned(),
+            Fate::Misdirected(_) => "misdirected".to_owned(),
         }
     }
 }
@@ -379,5 +380,41 @@ fn a_lost_standby_is_mended_under_every_pair_unless_it_is_kept_through_a_patch()
         assert!(is_mended(&world), "{one:?} {other:?}");
         world.change(&Change::ExcuseStandby(true));
         assert!(!is_mended(&world), "{one:?} {other:?}");
+    }
+}
+
+#[test]
+fn a_move_is_withdrawn_once_its_put_leaves_the_disk_where_it_is() {
+    let mut world = World::new();
+    world.add_host("one", false);
+    for (to, fate) in [("one", "steered by one"), ("ash", "misdirected")] {
+        let put = Put {
+            group: web(),
+            owner: Some(host(to)),
+            standby: None,
+            disks: Default::default(),
+            may_go_elsewhere: false,
+            leaves_machine: false,
+            rank: 0,
+        };
+        world.add_intent("one", Wish::Put(put), |_| {});
+        assert_eq!(world.fate_of(world.new_move("one", Scheduled)), fate);
+    }
+}
+
+#[test]
+fn only_an_operators_own_move_goes_on_to_a_host_whose_patch_has_failed() {
+    for case in cases().filter(|it| it.condition == Running) {
+        let mut world = World::new();
+        world.state_intent("one", case);
+        let mut entry = world.state.catalog.hosts[&host("one")].value.clone();
+        (entry.cordoned, entry.is_cordoned_for_patch) = (true, true);
+        world.put("host/one", &entry);
+        let is_withdrawn = world.fate_of(world.new_move("one", case.kind)) == "misdirected";
+        assert_eq!(
+            is_withdrawn,
+            !matches!(case.kind, VmMove | Following),
+            "{case:?}"
+        );
     }
 }

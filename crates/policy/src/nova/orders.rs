@@ -11,10 +11,6 @@ use crate::facts::machines;
 /// Why nothing is known of Nova, as a clause for an operator.
 pub(crate) const SILENCE: &str = "tidewater-bridge does not report, or cannot ask Nova";
 
-fn is_closed(cluster: &Cluster, host: &HostName) -> bool {
-    cluster.is_closed(host) || cluster.catalog.rollouts.is_patching(host)
-}
-
 pub fn orders(cluster: &Cluster) -> NovaOrders {
     let catalog = cluster.catalog;
     let servers = catalog.machines.busy().filter(|(_, it)| it.is_novas());
@@ -39,7 +35,7 @@ pub fn orders(cluster: &Cluster) -> NovaOrders {
         closed: catalog
             .hosts
             .keys()
-            .filter(|it| is_closed(cluster, it))
+            .filter(|it| cluster.is_closed(it))
             .cloned()
             .collect(),
         migrations: migrations.collect(),
@@ -72,6 +68,6 @@ pub(crate) fn lack(
     }
     let is_alive = (cluster.fleet.cloud.heartbeats.get(host.as_str()))
         .is_some_and(|it| Some(it.boot) == cluster.fleet.boot_of(host) && it.after >= patched_at);
-    let is_back = cluster.nova_host(host)?.is_up && (!is_closed(cluster, host) || is_alive);
+    let is_back = cluster.nova_host(host)?.is_up && (!cluster.is_closed(host) || is_alive);
     (!is_back).then_some("its nova-compute does not report")
 }

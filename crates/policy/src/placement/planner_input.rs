@@ -43,7 +43,7 @@ pub fn bare_sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostNam
         let site = Site {
             rack: entry.registration.rack.clone(),
             up: status.is_some_and(|status| status.is_up(now)),
-            cordoned: entry.cordoned,
+            cordoned: cluster.is_set_aside(host),
             evacuating: false,
             preparation: None,
             space: capacity::ledger(cluster, host),

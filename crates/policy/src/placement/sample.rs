@@ -50,7 +50,7 @@ pub(crate) fn among_sample(
     let is_likely = |host: &&HostName| {
         let entry = &catalog.hosts[*host];
         let (rack, labels) = (&entry.registration.rack, &entry.labels);
-        !entry.cordoned
+        !cluster.is_set_aside(host)
             && keeps_rules(
                 host,
                 rack,

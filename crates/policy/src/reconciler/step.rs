@@ -173,6 +173,10 @@ fn step_move(
             give_up_seconds: heir.give_up_seconds,
             ..job.clone()
         }),
+        Fate::Misdirected(reason) => Change::Withdraw {
+            id,
+            reason: reason.clone(),
+        },
         _ if abort.is_some() => Change::Abort(id),
         _ => match moves::why_fail(cluster, record, job) {
             Some(reason) => Change::Fail { id, reason },

@@ -28,6 +28,9 @@ pub(crate) fn check_rollouts(cluster: &Cluster, firing: &mut Firing) {
         }
         check_failed_hosts(cluster, rollout, firing);
         check_stuck_hosts(cluster, rollout, firing);
+        if entry.state == RolloutState::Running {
+            check_long_soaks(cluster, rollout, firing);
+        }
         if entry.safeguards.check && entry.state == RolloutState::Running {
             check_unchecked_hosts(cluster, rollout, firing);
         }
@@ -88,6 +91,25 @@ fn check_stuck_hosts(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
     {
         let message = format!(
             "rollout {id} cannot get on with {host}: {why}. `tidewater rollout show {id}` lists all that is blocked"
+        );
+        firing.about_host(AlertKind::RolloutStuck, Some(host), message);
+    }
+}
+
+/// Only the time in which a host is heard counts, so one that keeps falling silent for a moment can soak for ever.
+fn check_long_soaks(cluster: &Cluster, rollout: Stored, firing: &mut Firing) {
+    let (id, soak) = (rollout.id(), rollout.entry.soak(cluster.soak).as_secs_f64());
+    let is_overdue = |host: &&HostName| {
+        let turn = rollout.turn(host);
+        let seconds = (turn.times.ended_at).map_or(0.0, |at| clock::age(at).as_secs_f64());
+        let unheard = seconds.min(cluster.seconds_listening()) - soak;
+        unheard > STUCK_SECONDS
+            && turn.soaked_seconds < Some(soak)
+            && rollout.is_soaking(host, cluster.soak)
+    };
+    if let Some(host) = rollout.hosts_in(&[Stage::Done]).find(is_overdue) {
+        let message = format!(
+            "{host} has long overrun its soak in rollout {id}. Check whether its reports keep breaking off"
         );
         firing.about_host(AlertKind::RolloutStuck, Some(host), message);
     }

@@ -10,10 +10,13 @@ use tidewater_cluster::store::HostEntry;
 use tidewater_cluster::store::rollouts::{Baseline, Stage, Stored, Turn};
 use tidewater_cluster::{Cluster, missing_drives, owner_flaw, reported_drives};
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
+use tidewater_version::Version;
 
 use super::machine::{Draft, Facts, Knowledge, Sign, Surroundings, Symptom, TURNS_PER_STEP_MAX};
 use crate::facts::standbys;
 use crate::power_off::{self, Obstacle, control_plane};
+
+const IDLE_STANDBYS: &str = "not all of its standbys follow their owners again";
 
 /// Begins a step of `rollout`.
 pub fn draft<'a>(cluster: &Cluster<'a>, rollout: Stored<'a>) -> Draft<'a> {
@@ -28,8 +31,14 @@ pub fn draft<'a>(cluster: &Cluster<'a>, rollout: Stored<'a>) -> Draft<'a> {
             (None, false) => Some(Symptom::Boot(Some(storable_boot(cluster, host)?))),
             _ => None,
         };
+        let restart = || {
+            let restarted_at = cluster.host_status(host)?.restarted_at?;
+            (restarted_at > turn_changed_at(cluster, host)).then_some(Symptom::Restart)
+        };
         let symptom = match cluster.is_up(host) {
-            true => illness(cluster, host, entry, turn).or_else(new_boot)?,
+            true => illness(cluster, host, entry, turn)
+                .or_else(new_boot)
+                .or_else(restart)?,
             false if cluster.is_known_down(host) && *is_silence_a_fault => {
                 Symptom::Fault("it stopped reporting")
             }
@@ -54,11 +63,20 @@ impl Surroundings for Cluster<'_> {
     }
 
     fn seconds_heard(&self, host: &HostName) -> Seconds {
-        let changed_at = self.fleet.turn_changed_at.get(host).copied().unwrap_or(0.0);
+        let changed_at = turn_changed_at(self, host);
         let status = self.host_status(host);
         let heard = status.and_then(|it| Some(it.measured? - it.up_since.max(changed_at)));
         heard.unwrap_or(0.0).max(0.0)
     }
+}
+
+fn turn_changed_at(cluster: &Cluster, host: &HostName) -> Seconds {
+    cluster
+        .fleet
+        .turn_changed_at
+        .get(host)
+        .copied()
+        .unwrap_or(0.0)
 }
 
 /// Whether a patched host that is known to be down has failed. The leader must be hearing the others.
@@ -109,6 +127,7 @@ pub fn facts(cluster: &Cluster, rollout: Stored, host: &HostName) -> Facts {
     let baseline = present(cluster, host);
     let is_empty =
         power_off::power_off_obstacles(cluster, host).all(|(it, _)| it == Obstacle::KeptStandby);
+    let lack = lack(cluster, rollout, host, &baseline);
     Facts {
         is_removed: cluster.catalog.is_removed(host),
         has_listened: cluster.fleet.has_long_listened(),
@@ -125,7 +144,9 @@ pub fn facts(cluster: &Cluster, rollout: Stored, host: &HostName) -> Facts {
         is_off: cluster.is_known_down(host) && cluster.has_nothing_to_lose(host),
         is_emptied: cluster.is_emptied(host),
         boot: storable_boot(cluster, host),
-        lack: lack(cluster, rollout, host, &baseline),
+        lack,
+        lacks_only_standbys: lack == Some(IDLE_STANDBYS),
+        may_note_return: cluster.catalog.cluster_version() >= Version::ADDITIONS,
         baseline,
         before_failure: (cluster.catalog.hosts.get(host)).and_then(|it| it.before_patch.clone()),
     }
@@ -235,7 +256,7 @@ fn lack(
     } else if let Some(lack) = before.lack(now, &entry.drives.retired) {
         Some(lack)
     } else if idle_standbys(cluster, host, since) > before.faulty_standbys.unwrap_or(0) {
-        Some("not all of its standbys follow their owners again")
+        Some(IDLE_STANDBYS)
     } else if power_off::has_libvirt(cluster, host)
         && !cluster
             .libvirt(host)

@@ -11,6 +11,7 @@ use tidewater_ownership::{DiskRecord, HostName};
 
 use super::facts::facts;
 use super::puts;
+use super::standbys::{are_due, held_back};
 use crate::power_off::{self, Obstacle, control_plane};
 use crate::schedule::Next;
 use crate::views;
@@ -86,6 +87,21 @@ fn held_move(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<Stri
     })
 }
 
+/// A backup that `host` serves, and so must stay on for. Nothing says when its program will end it.
+fn open_backup(cluster: &Cluster, host: &HostName) -> Option<String> {
+    let is_here = |record: &DiskRecord| {
+        (record.backups.iter()).any(|it| it.exporter().is_some_and(|at| at.host == *host))
+    };
+    let disk = &cluster
+        .catalog
+        .on_host(host)
+        .find(|it| !it.deleted && is_here(it))?
+        .name;
+    Some(format!(
+        "it serves an open backup of {disk}, which must end first (`tidewater backup list {disk}` shows it)"
+    ))
+}
+
 /// What holds `host` up that the scheduler knows nothing of.
 fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String> {
     let (id, options, turn) = (rollout.id(), &rollout.entry.options, rollout.turn(host));
@@ -105,13 +121,15 @@ fn trouble(cluster: &Cluster, rollout: Stored, host: &HostName) -> Option<String
                     "a rollout cannot move {}. Move or stop that yourself",
                     power_off::immovable_guest(cluster, host, rollout.entry.safeguards.migrate)?
                 ))
-            }),
+            })
+            .or_else(|| open_backup(cluster, host)),
         Stage::Draining | Stage::Clearing if rollout.entry.state == RolloutState::Running => {
             let is_idle = !cluster.catalog.on_host(host).any(|it| is_leaving(it));
             let facts = is_idle.then(|| facts(cluster, rollout, host))?;
             // A standby is excused only once its host has a place.
-            let is_clear =
-                facts.is_safe || (facts.is_empty && !super::standbys::are_due(rollout, turn));
+            let awaits_excuses =
+                || are_due(rollout, turn) && !held_back(cluster, rollout).contains(&host);
+            let is_clear = facts.is_safe || (facts.is_empty && !awaits_excuses());
             let mut reasons = (!is_clear).then(|| views::describe_obstacles(cluster, host))?;
             let has =
                 |it| power_off::power_off_obstacles(cluster, host).any(|(kind, _)| kind == it);

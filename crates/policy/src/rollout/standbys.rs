@@ -3,6 +3,9 @@
 //! An owner that loses its sync standby makes guests wait until it has noticed that. So it is told ahead, and claims
 //! the epoch that releases them while the standby still answers. An excused standby also raises no alert.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use tidewater_cluster::store::RegistryUpdate;
 use tidewater_cluster::store::rollouts::{Stage, Stored, Turn};
@@ -32,10 +35,16 @@ pub fn excuses(cluster: &Cluster) -> Vec<RegistryUpdate> {
             };
             catalog.on_host(host).filter(move |record| is_here(record))
         });
+    let held_back = BTreeSet::from_iter(
+        catalog
+            .rollouts
+            .active()
+            .flat_map(|it| held_back(cluster, it)),
+    );
     let changed = kept
         .chain(catalog.records(&catalog.index.excused))
         .filter_map(|record| {
-            let is_due = is_due(cluster, record);
+            let is_due = is_due(cluster, record, &held_back);
             let change = [Change::ExcuseStandby(is_due)];
             (is_due != record.has_excused_standby())
                 .then(|| disks::revise(cluster, record, &change).ok())?
@@ -68,20 +77,31 @@ pub(super) fn are_due(rollout: Stored, turn: &Turn) -> bool {
         && (turn.stage != Stage::Clearing || is_open())
 }
 
+/// The hosts that keep their standbys and have places, but wait for an earlier wave, which may soak for hours.
+pub(super) fn held_back<'a>(cluster: &Cluster<'a>, rollout: Stored<'a>) -> Vec<&'a HostName> {
+    let draft = LazyCell::new(|| super::facts::draft(cluster, rollout));
+    let clearing =
+        (rollout.hosts_in(&[Stage::Clearing])).filter(|_| rollout.entry.options.keep_standbys);
+    clearing
+        .filter(|host| draft.earlier_wave(host).is_some())
+        .collect()
+}
+
 /// An excuse begins when the host is about to be handed out. It ends when the standby has caught up, or has had as
 /// long for that as a host has to come back. A VM's standbys on several hosts get no common point by waiting, and an
-/// excuse keeps them from being brought together, so theirs ends as soon as the host is done.
-fn is_due(cluster: &Cluster, record: &DiskRecord) -> bool {
+/// excuse keeps them from being brought together, so theirs ends as soon as the host is back.
+fn is_due(cluster: &Cluster, record: &DiskRecord, held_back: &BTreeSet<&HostName>) -> bool {
     let Some(standby) = &record.standby else {
         return false;
     };
     let excuses = |rollout: Stored| {
         let (turn, options) = (rollout.turn(&standby.location.host), &rollout.entry.options);
         match turn.stage {
-            Stage::Done if options.keep_standbys => {
+            Stage::Clearing if held_back.contains(&standby.location.host) => false,
+            stage if options.keep_standbys && (stage == Stage::Done || turn.back_at.is_some()) => {
                 let is_recent = |at| clock::age(at).as_secs_f64() < options.host_timeout_seconds;
                 standby.is_excused
-                    && turn.times.ended_at.is_some_and(is_recent)
+                    && turn.back_at.or(turn.times.ended_at).is_some_and(is_recent)
                     && !cluster.is_known_down(&standby.location.host)
                     && !standbys::is_caught_up(cluster, record, &standby.location)
                     && !mending::is_scattered(cluster, record)

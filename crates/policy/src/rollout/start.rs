@@ -11,7 +11,7 @@ use tidewater_cluster::{ApiError, ApiResult, Cluster};
 use tidewater_ownership::HostName;
 use tidewater_registry::Transaction;
 
-use super::machine::{Draft, soak_of};
+use super::machine::Draft;
 use super::stops::next_stop;
 use super::update::{in_sequence, with_last_stop};
 use crate::changes::random_id;
@@ -76,7 +76,7 @@ fn checked_safeguards(cluster: &Cluster, entry: &RolloutEntry) -> ApiResult<Safe
         )));
     }
     Ok(Safeguards {
-        soak_seconds: Some(soak_of(entry, cluster.soak).as_secs_f64()),
+        soak_seconds: Some(entry.soak(cluster.soak).as_secs_f64()),
         ..asked.clone()
     })
 }

@@ -33,8 +33,9 @@ pub struct GroupFacts {
     pub(super) scattered: Vec<usize>,
     /// Why it cannot be moved.
     pub pin: Option<String>,
-    /// Whether the rollout's move of it is not advancing, for a reason that another destination might not have.
-    pub is_hindered: bool,
+    /// Whether the rollout's move of its owners, and of its standbys, is not advancing, for a reason that another
+    /// destination might not have.
+    pub is_hindered: [bool; 2],
     /// Whether the intent for that move has given up.
     pub has_failed: bool,
     pub measured_bytes_per_second: f64,
@@ -138,10 +139,9 @@ impl Context<'_> {
             shunned: Vec::new(),
             scattered: self.indices(records.iter().filter_map(|it| host_of(it, false))),
             pin: records.iter().find_map(|it| pin(cluster, it)),
-            is_hindered: wishes
-                .iter()
-                .flatten()
-                .any(|to| records.iter().any(|it| is_hindered(cluster, it, to))),
+            is_hindered: wishes.map(|to| {
+                to.is_some_and(|to| records.iter().any(|it| is_hindered(cluster, it, to)))
+            }),
             has_failed: is_ours
                 && catalog
                     .intents

@@ -118,6 +118,8 @@ impl Survey {
         // A preparation never ends by itself, and must not keep VMs from coming back.
         let mut emptying = emptying.filter(|it| !it.is_preparing || !stage.is_back());
         let is_closed = emptying.any(|it| it.is_operators() || !stage.is_out());
+        // The scheduler knows when the soaks of its own hosts end.
+        let soaks_elsewhere = !stage.is_back() && cluster.is_soaking(name);
         self.fleet.hosts.push(pure::Host {
             rack: *racks.entry(rack.clone()).or_insert_with(|| {
                 let cap = catalog
@@ -134,6 +136,7 @@ impl Survey {
             is_up: cluster.is_up(name),
             is_open: entry.is_some_and(|it| !it.cordoned)
                 && !is_closed
+                && !soaks_elsewhere
                 && (stage.is_out() || cluster.is_up(name)),
             stage,
             turn: None,

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_api::{Host, Rack, Status};
+use tidewater_api::{Host, Rack, RolloutState, Status};
 use tidewater_cluster::fleet::UP_SECONDS;
-use tidewater_cluster::store::HostEntry;
+use tidewater_cluster::store::rollouts::Stage;
+use tidewater_cluster::store::{Hold, HostEntry};
 use tidewater_cluster::{Cluster, clock};
 use tidewater_ownership::{HostName, Role};
+use tidewater_version::Version;
 
 use super::drives;
 use crate::facts::machines;
@@ -89,20 +91,41 @@ pub fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> {
     patch.chain(describe_obstacles(cluster, host)).collect()
 }
 
-/// Describes the patch that a power cut might leave half installed on `host`. It is no obstacle to a rollout, whose
-/// own worker reboots the host.
+/// Describes the patch that a power cut might leave half installed on `host`, or whose soak it would spoil. It is no
+/// obstacle to a rollout, whose own worker reboots the host.
 fn unfinished_patch(cluster: &Cluster, host: &HostName) -> Option<String> {
-    let rollout = cluster.catalog.rollouts.holding(host);
-    match rollout.map(|it| (it.id(), it.turn(host))) {
-        Some((id, turn)) if turn.has_gone_down() => Some(format!("rollout {id} is patching it")),
-        Some((_, turn)) if turn.may_be_patching() => None,
-        _ => (cluster.catalog.hosts.get(host)?.is_cordoned_for_patch).then(|| {
+    let in_rollout = cluster.catalog.rollouts.active().find_map(|rollout| {
+        let (id, entry, turn) = (rollout.id(), rollout.entry, rollout.turn(host));
+        let is_due = entry.state == RolloutState::Running
+            && rollout.parts.roster.contains(host)
+            && !Stage::ENDED.contains(&turn.stage);
+        // A worker always takes a host first. An orchestrator need not.
+        if turn.has_gone_down() {
+            Some(format!("rollout {id} is patching it"))
+        } else if turn.may_be_patching() && !entry.options.exec {
+            Some(format!("rollout {id} has handed it out, so its patch may have begun"))
+        } else if is_due {
+            Some(format!(
+                "rollout {id} is about to patch it (to leave it out, run `tidewater rollout skip {id} --host {host}`)"
+            ))
+        } else {
+            (rollout.is_soaking(host, cluster.soak))
+                .then(|| format!("it soaks in rollout {id}, and would fail if it fell silent"))
+        }
+    });
+    in_rollout.or_else(|| {
+        let entry = cluster.catalog.hosts.get(host)?;
+        let advice = match cluster.catalog.cluster_version() >= Version::ADDITIONS {
+            true => "",
+            false => "uncordon it, and then ",
+        };
+        (entry.has(Hold::Patch) && !entry.is_patch_over).then(|| {
             format!(
-                "its patch has failed or was skipped, and may still be running (if it is not, run \
+                "its patch has failed or was skipped, and may still be running (if it is not, {advice}run \
                  `tidewater host cordon {host}`)"
             )
-        }),
-    }
+        })
+    })
 }
 
 /// What depends on `host`, in words for the operator.

@@ -1,7 +1,8 @@
 //! `evacuate --exec` and `rollout start --migrate`, which run an operator's command to decide each VM's handoff.
 //!
 //! The order's moves are held. Once all of a VM's moves are ready, the command runs, typically
-//! to migrate the VM. If it succeeds, the moves are completed, and otherwise they are aborted.
+//! to migrate the VM. If it succeeds, the moves are completed, and otherwise they are aborted. The disks of a VM
+//! that already runs on another host need no command.
 
 use std::collections::{BTreeMap, HashSet};
 use std::io;
@@ -97,9 +98,12 @@ impl Hook {
         let (client, rollout) = (self.client.clone(), self.rollout.clone());
         let mut shell = self.shell(&vm, &moves);
         async move {
-            let failure = match shell.status().await {
-                Ok(status) => (!status.success()).then(|| status.to_string()),
-                Err(error) => Some(error.to_string()),
+            let failure = match runs_elsewhere(&client, &moves).await {
+                true => None,
+                false => match shell.status().await {
+                    Ok(status) => (!status.success()).then(|| status.to_string()),
+                    Err(error) => Some(error.to_string()),
+                },
             };
             // A rollout that is to halt must do so before it can try the VM again.
             if let Some((id, failure)) = rollout.zip(failure.as_ref()) {
@@ -120,6 +124,23 @@ impl Hook {
             }
         }
     }
+}
+
+/// Whether the attachments show that the guest of these `moves` is not on their source. An earlier command has then migrated it,
+/// or its disks have moved without it.
+async fn runs_elsewhere(client: &Client, moves: &[Move]) -> bool {
+    for job in moves {
+        let holder = loop {
+            match client.disk(&job.disk).await {
+                Err(ClientError::Unknown(_)) => tokio::time::sleep(RETRY_DELAY).await,
+                shown => break shown.ok().and_then(|disk| disk.holder),
+            }
+        };
+        if holder.is_none_or(|it| it.host == job.from) {
+            return false;
+        }
+    }
+    true
 }
 
 /// Repeats a `request` about `subject` until it has an answer. This needs no bound of its own. If no controller responds for

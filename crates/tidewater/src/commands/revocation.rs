@@ -15,7 +15,7 @@ use crate::output::Output;
 #[derive(Debug, Args)]
 #[command(group = ArgGroup::new("which").required(true).args(["name", "certificate", "serial"]))]
 pub(crate) struct RevokeArguments {
-    /// With --name: controller, host, libvirt, operator, maintainer, viewer, guest, cinder, nova or bridge
+    /// With --name: controller, host, libvirt, operator, maintainer, viewer, backup, guest, cinder, nova or bridge
     #[arg(long, requires = "name", conflicts_with_all = ["certificate", "serial"])]
     role: Option<Role>,
     /// Revoke every certificate that was issued to this name until now. The cluster knows the names

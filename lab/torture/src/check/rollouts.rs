@@ -90,6 +90,7 @@ fn explains(fault: &Fault, host: &str, error: &str, is_host: impl Fn(&str) -> bo
     let is_silence = error.contains("stopped reporting");
     match fault.kind {
         ClockJump => false,
+        Kill if error.contains("its agent restarted") => node == Some(host),
         Kill | Pause => is_silence && is_own,
         Partition | ThreadStall => is_silence && (is_own || !node.is_some_and(is_host)),
         SlowReads | SlowSyncs => !error.contains("rebooted") && (is_own || is_neighbour),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tidewater_api::{RolloutHostState, RolloutOptions, RolloutState, Safeguards, TurnTimes};
 use tidewater_ownership::{DiskId, HostName};
@@ -44,6 +44,13 @@ impl RolloutEntry {
             started_at: now,
             ended_at: None,
         }
+    }
+
+    /// How long its waves soak, if the controller has this `default`.
+    pub fn soak(&self, default: SignedDuration) -> SignedDuration {
+        (self.safeguards.soak_seconds)
+            .and_then(|it| SignedDuration::try_from_secs_f64(it).ok())
+            .unwrap_or(default)
     }
 
     /// How many of the rollout's `hosts` must be done for each wave to be, the canaries first.
@@ -90,6 +97,9 @@ pub struct Turn {
     /// The host as it was before its first patch. It outlasts every stage.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before: Option<Baseline>,
+    /// When a host that waits for the operator's check was first found to be back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub back_at: Option<Timestamp>,
     /// The boot in which a host that is done must stay, unless that is unknown or an operator may reboot it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub boot: Option<u64>,

@@ -180,6 +180,14 @@ impl Rollouts {
             .is_some_and(|turn| turn.may_be_patching())
     }
 
+    /// Like [`Self::is_patching`], but without the hosts that may wait for hours with no patch in progress. Those are the
+    /// ones that are back and wait for a check, and those whose offers were withdrawn before anybody took them.
+    pub fn expects_reboot(&self, host: &HostName) -> bool {
+        self.turn_of(host).is_some_and(|turn| {
+            turn.stage == Stage::Ready || (turn.has_gone_down() && turn.back_at.is_none())
+        })
+    }
+
     /// The revision that a report of `host` must have seen, if its turn waits for such a report.
     pub fn awaited_report(&self, host: &HostName) -> Option<Revision> {
         let turn = self.turn_of(host)?;
@@ -225,6 +233,24 @@ impl<'a> Stored<'a> {
             Stage::Clearing => !options.exec && turn.ready_at.is_some_and(is_recent),
             _ => turn.may_be_patching(),
         }
+    }
+
+    /// Whether `host` is done, and has yet to show that its patch is good. This goes by what is stored, which trails a
+    /// soak by one step. Once a host of the last wave is done, which does not soak, all the others have soaked.
+    pub fn is_soaking(self, host: &HostName, default_soak: SignedDuration) -> bool {
+        let (entry, turn, soak) = (self.entry, self.turn(host), self.entry.soak(default_soak));
+        if turn.stage != Stage::Done || entry.state.is_final() || !soak.is_positive() {
+            return false;
+        }
+        let hosts = self.parts.roster.len();
+        let reach = hosts.saturating_sub(self.count(&[Stage::Failed, Stage::Skipped]));
+        let done = self.count(&[Stage::Done]);
+        let end = turn.times.ended_at.and_then(|at| at.checked_add(soak).ok());
+        entry
+            .wave_ends(hosts)
+            .any(|end| (done..reach).contains(&end))
+            && (turn.soaked_seconds.unwrap_or(0.0) < soak.as_secs_f64()
+                || (entry.safeguards.check && turn.checked_since < end))
     }
 
     pub fn id(self) -> &'a str {

@@ -11,11 +11,11 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::libvirt::Task;
 use tidewater_api::{Host, HostFilter, Page, Paging};
-use tidewater_cluster::store::Hold;
 use tidewater_cluster::{ApiError, Cluster};
 use tidewater_ownership::HostName;
 use tidewater_policy::power_off::{self, control_plane};
 use tidewater_policy::{checks, hosts, views};
+use tidewater_transport::Role;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
@@ -67,9 +67,21 @@ async fn list_hosts(
 /// reports that its agent, and its libvirt service if it has one, made after this request arrived.
 #[utoipa::path(get, path = "/v1/hosts/{host}", tag = "hosts", params(("host" = String, Path)),
     responses((status = OK, body = Host)))]
-async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Reply<Host> {
+async fn show_host(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(host): Path<HostName>,
+) -> Reply<Host> {
     controller.await_hosts().await;
-    if let Some(question) = controller.read(|it| control_plane::question_about(it, &host)) {
+    // To call one member of etcd safe keeps the others on, so only a caller who may take hosts out can cause that.
+    let may_reserve = (caller.certificate.as_ref()).is_none_or(|it| {
+        matches!(
+            it.role,
+            Role::Operator | Role::Maintainer | Role::Controller
+        )
+    });
+    let question = controller.read(|it| control_plane::question_about(it, &host));
+    if let Some(question) = question.filter(|_| may_reserve) {
         let fleet = &mut controller.state.write().fleet;
         fleet.power_off_questions.insert(host.clone(), question);
     }
@@ -99,7 +111,9 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
         controller.state.write().fleet.close_nova_question(&host);
     }
     let note = |cluster: &Cluster| control_plane::note_answer(cluster, &host);
-    if let Some(update) = controller.read(|cluster| note(cluster).filter(|_| !is_unsafe(cluster))) {
+    if let Some(update) =
+        controller.read(|cluster| note(cluster).filter(|_| may_reserve && !is_unsafe(cluster)))
+    {
         controller.commit_all(vec![update], "power-off").await?;
     }
     let shown = controller.read_current(|cluster| {
@@ -107,7 +121,10 @@ async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Rep
         let mut unsafe_reasons = views::unsafe_reasons(cluster, &host);
         let is_current =
             has_reported(cluster) && (is_surveyed || !power_off::has_libvirt(cluster, &host));
-        if unsafe_reasons.is_empty() && (!is_current || note(cluster).is_some()) {
+        if unsafe_reasons.is_empty() && !may_reserve && note(cluster).is_some() {
+            let why = "it runs a controller or a member of etcd, so only an operator or a maintainer can have it called safe";
+            unsafe_reasons.push(why.to_owned());
+        } else if unsafe_reasons.is_empty() && (!is_current || note(cluster).is_some()) {
             unsafe_reasons.push(match cluster.has_asked_nova_since(&host, nova_asked_at) {
                 true => "its next report is late".to_owned(),
                 false => "tidewater-bridge has yet to ask Nova again what runs there".to_owned(),
@@ -165,8 +182,8 @@ async fn set_cordon(
             )));
         }
         let changed = match cordoned {
-            true => hosts::cordoned(cluster, host, entry),
-            false => hosts::lifted(entry, &[Hold::Operator, Hold::Patch]),
+            true => hosts::cordoned_by_name(cluster, host, entry),
+            false => hosts::uncordoned(cluster, host, entry)?,
         };
         let note = format!(
             "{host} is {}",

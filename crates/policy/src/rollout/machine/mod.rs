@@ -30,7 +30,6 @@ use tidewater_ownership::HostName;
 
 pub(crate) use self::watch::{Knowledge, Sign, Surroundings, Symptom};
 use self::waves::Waves;
-pub(crate) use self::waves::soak_of;
 
 /// How many turns one step may change. Each takes up to four of a transaction's 127 operations.
 pub const TURNS_PER_STEP_MAX: usize = 30;
@@ -58,6 +57,10 @@ pub struct Facts {
     pub boot: Option<u64>,
     /// What the host lacks of what it had before it went down.
     pub lack: Option<&'static str>,
+    /// Whether that is only what other hosts may be to blame for.
+    pub lacks_only_standbys: bool,
+    /// Whether the registry may store [`Turn::back_at`].
+    pub may_note_return: bool,
     /// What works on it now.
     pub baseline: Baseline,
     /// What it had before an earlier patch, for which it is still held.
@@ -152,7 +155,7 @@ impl<'a> Draft<'a> {
         if stage != Stage::Done {
             (turn.boot, turn.checked_since, turn.soaked_seconds) = (None, None, None);
         }
-        turn.repaired_at = None;
+        (turn.repaired_at, turn.back_at) = (None, None);
         turn
     }
 
@@ -278,8 +281,23 @@ impl<'a> Draft<'a> {
         let next = match turn.stage {
             _ if facts.is_removed => Stage::Skipped,
             // A check that nobody runs is no fault of the host, so that does not time out.
-            Stage::Patched if self.needs_checks() && facts.is_back() => return,
+            Stage::Patched if self.needs_checks() && facts.is_back() => {
+                if turn.back_at.is_none() && facts.may_note_return {
+                    self.enter(host, Stage::Patched).back_at = Some(self.now);
+                }
+                return;
+            }
+            Stage::Patched if self.entry.safeguards.check && facts.is_back() => {
+                let why = "the rollout was cancelled before it had passed its check";
+                return self.fail(host, why.to_owned());
+            }
             Stage::Patched if facts.is_back() => return self.enter_done(host, &facts),
+            Stage::Patched
+                if turn.back_at.is_some()
+                    && (facts.lack.is_none() || facts.lacks_only_standbys) =>
+            {
+                return;
+            }
             // Only its silence had suggested a patch, and it has not rebooted.
             Stage::Down
                 if turn.worker.is_none() && facts.is_safe && boot == facts.baseline.boot =>

@@ -358,6 +358,7 @@ fn a_silent_patched_host_holds_up_the_rollout_and_a_dead_one_counts_as_a_failure
     for (max_failures, state) in [(0, RolloutState::Halted), (1, RolloutState::Running)] {
         let options = RolloutOptions {
             max_failures,
+            canary: 0,
             ..RolloutOptions::default()
         };
         let mut world = World::new(2, options);
@@ -573,4 +574,78 @@ fn a_canary_that_is_found_ill_after_the_end_of_its_soak_has_not_soaked() {
     world.signs = vec![sign(0, Symptom::Fault("one of its drives has gone"))];
     assert_eq!(world.patch_all(), NOBODY);
     assert_eq!(world.entry.state, RolloutState::Halted);
+}
+
+#[test]
+fn a_canary_that_fails_long_after_its_soak_halts_and_a_later_host_only_counts() {
+    for (failing, state) in [(0, RolloutState::Halted), (1, RolloutState::Running)] {
+        let mut world = World::in_waves(5);
+        for _ in 0..2 {
+            world.patch_all();
+            world.now += SOAK;
+        }
+        world.check(failing, true);
+        assert_eq!(world.entry.state, state);
+    }
+}
+
+#[test]
+fn an_agent_that_restarts_fails_its_host_only_during_the_soak() {
+    for (waited, stage) in [(SOAK / 2, Stage::Failed), (SOAK, Stage::Done)] {
+        let mut world = World::in_waves(5);
+        world.patch_all();
+        world.now += waited;
+        world.settle();
+        world.look_away(SignedDuration::ZERO);
+        world.signs = vec![sign(0, Symptom::Restart)];
+        world.settle();
+        assert_eq!(world.stage(0), stage);
+    }
+}
+
+#[test]
+fn a_cancellation_calls_no_host_done_that_has_not_passed_its_check() {
+    let mut world = World::in_waves(0);
+    world.entry.value.safeguards.check = true;
+    world.patch_all();
+    (world.step(|draft| draft.set_state(RolloutState::Cancelled))).unwrap();
+    world.settle();
+    assert_eq!(world.stage(0), Stage::Failed);
+    world.finish(0, None, false).unwrap();
+    assert_eq!(world.stage(0), Stage::Done);
+}
+
+#[test]
+fn a_host_that_was_back_in_time_fails_only_for_a_fault_of_its_own() {
+    let mut world = World::in_waves(0);
+    world.entry.value.safeguards.check = true;
+    world.patch_all();
+    let back = Facts {
+        may_note_return: true,
+        ..well()
+    };
+    world.step(|draft| draft.advance(|_| back.clone()));
+    world.now += SignedDuration::from_hours(2);
+    for (lacks_only_standbys, stage) in [(true, Stage::Patched), (false, Stage::Failed)] {
+        let facts = Facts {
+            lack: Some("something"),
+            lacks_only_standbys,
+            ..back.clone()
+        };
+        world.step(|draft| draft.advance(|_| facts.clone()));
+        assert_eq!(world.stage(0), stage);
+    }
+}
+
+#[test]
+fn what_is_stored_says_which_hosts_soak() {
+    let mut world = World::in_waves(0);
+    let soaking = |world: &World| {
+        Vec::from_iter((0..9).filter(|it| world.stored().is_soaking(&host(*it), SOAK)))
+    };
+    for wave in [&[0][..], &[1, 2, 3], &[]] {
+        world.patch_all();
+        assert_eq!(soaking(&world), wave);
+        world.now += SOAK;
+    }
 }

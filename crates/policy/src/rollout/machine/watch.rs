@@ -50,6 +50,8 @@ pub(crate) enum Symptom {
     Fault(&'static str),
     /// It does not report, but this leader has not heard the others for long enough to call it down.
     Silence,
+    /// Its agent has restarted. That is a fault only during its soak.
+    Restart,
     /// It is well, and its turn should have this [`boot`](tidewater_cluster::store::rollouts::Turn::boot).
     Boot(Option<u64>),
 }
@@ -58,7 +60,8 @@ impl Knowledge<'_> {
     /// For how long `host` has been seen to stay well since its turn was stored. Nobody knows when one that is ill fell so.
     pub(super) fn seconds_well(&self, host: &HostName) -> f64 {
         let sign = self.signs.binary_search_by(|it| it.host.cmp(host));
-        let is_ill = sign.is_ok_and(|it| !matches!(self.signs[it].symptom, Symptom::Boot(_)));
+        let is_ill = sign
+            .is_ok_and(|it| !matches!(self.signs[it].symptom, Symptom::Boot(_) | Symptom::Restart));
         (self.surroundings.as_ref().filter(|_| !is_ill)).map_or(0.0, |it| it.seconds_heard(host))
     }
 }
@@ -74,7 +77,7 @@ impl Draft<'_> {
             let (host, what) = match sign.symptom {
                 Symptom::Silence => (&sign.host, "it does not report"),
                 Symptom::Fault(what) => (&sign.host, what),
-                Symptom::Boot(_) => return None,
+                Symptom::Boot(_) | Symptom::Restart => return None,
             };
             (self.turn(host).stage == Stage::Done && !self.may_be_off(host, sign.is_emptied))
                 .then(|| format!("{host} has been patched, and {what}"))
@@ -88,6 +91,7 @@ impl Draft<'_> {
             match sign.symptom {
                 Symptom::Fault(_) => !may_be_off(),
                 Symptom::Boot(boot) => boot.is_some() || may_be_off(),
+                Symptom::Restart => self.waves().soaking.contains_key(&sign.host),
                 Symptom::Silence => false,
             }
         });
@@ -95,6 +99,9 @@ impl Draft<'_> {
             match symptom {
                 Symptom::Fault(what) => self.fail(&host, format!("after it was patched, {what}")),
                 Symptom::Boot(boot) => self.stay_done(&host).boot = boot,
+                Symptom::Restart => {
+                    self.fail(&host, "its agent restarted during its soak".to_owned())
+                }
                 Symptom::Silence => {}
             }
         }
@@ -112,7 +119,8 @@ impl Draft<'_> {
         turn
     }
 
-    /// Whether a host is done only once it has passed the operator's check. Nobody runs that after a cancellation.
+    /// Whether a host is done only once it has passed the operator's check. Nobody runs that after a cancellation, so
+    /// it then takes an operator's word.
     pub(super) fn needs_checks(&self) -> bool {
         self.entry.safeguards.check && !self.entry.state.is_final()
     }
@@ -125,7 +133,11 @@ impl Draft<'_> {
     ) -> Option<Timestamp> {
         let turn = self.needs_checks().then(|| self.turn(host))?;
         match turn.stage {
-            Stage::Patched => turn.times.down_at.filter(|_| facts().is_back()),
+            // A result that arrived while its return is being stored would not count.
+            Stage::Patched => turn.times.down_at.filter(|_| {
+                let facts = facts();
+                facts.is_back() && (turn.back_at.is_some() || !facts.may_note_return)
+            }),
             Stage::Failed => turn.repaired_at.filter(|_| facts().lack.is_none()),
             _ => self.waves().soaking.get(host)?.check_due,
         }

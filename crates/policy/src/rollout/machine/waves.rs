@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::Wave;
-use tidewater_cluster::store::rollouts::{RolloutEntry, Stage};
+use tidewater_cluster::store::rollouts::Stage;
 use tidewater_ownership::HostName;
 
 use super::Draft;
@@ -48,17 +48,9 @@ pub(crate) struct Soak {
     pub check_due: Option<Timestamp>,
 }
 
-/// How long the waves of `entry` soak, if the controller has this `default`.
-pub(crate) fn soak_of(entry: &RolloutEntry, default: SignedDuration) -> SignedDuration {
-    let chosen = entry.safeguards.soak_seconds;
-    chosen
-        .and_then(|it| SignedDuration::try_from_secs_f64(it).ok())
-        .unwrap_or(default)
-}
-
 impl Draft<'_> {
     pub(crate) fn soak(&self) -> SignedDuration {
-        soak_of(&self.entry, self.knowledge.default_soak)
+        self.entry.soak(self.knowledge.default_soak)
     }
 
     pub(crate) fn waves(&self) -> &Waves {
@@ -127,11 +119,14 @@ impl Draft<'_> {
         }
     }
 
-    /// Whether the failure of `host` must halt the rollout, however many others are allowed.
+    /// Whether the failure of `host` must halt the rollout, however many others are allowed. A canary stays one after its soak.
     pub(super) fn is_canary(&self, host: &HostName) -> bool {
         let canaries = self.entry.wave_ends(self.stored.parts.roster.len()).next();
-        let waves = self.waves();
-        canaries > Some(waves.done) || waves.soaking.get(host).is_some_and(|it| it.wave == 0)
+        let place = |host| (self.turn(host).times.ended_at, host);
+        let is_done = self.turn(host).stage == Stage::Done;
+        let earlier =
+            (self.hosts_in(&[Stage::Done])).filter(|it| !is_done || place(*it) < place(host));
+        canaries > Some(earlier.count())
     }
 
     /// Why the waves let no further host have a place, if they let none.

@@ -210,6 +210,11 @@ async fn follow(
         "rollout {id} hands its disks over without waiting for a command. Stop it with \
          `tidewater rollout cancel {id}`, and start it again with --migrate"
     );
+    ensure!(
+        hands.check.is_none() || rollout.safeguards.check,
+        "rollout {id} calls its hosts done without waiting for a check. Stop it with \
+         `tidewater rollout cancel {id}`, and start it again with --check"
+    );
     let (client, mut helpers) = (&access.client()?, JoinSet::new());
     let mut worker = (hands.exec).map(|command| Worker::new(access.arguments(), command));
     if let Some(command) = hands.check {

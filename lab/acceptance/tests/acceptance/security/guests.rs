@@ -5,11 +5,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_acceptance::{Connection, Pattern};
+use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::{Run, StandbyState, TIMEOUT, wait_for};
 
 use super::{refused, reissue, showing, tenant, under_tls};
-use crate::harness::{ClusterExt, words};
+use crate::harness::{ClusterExt, GIB, MIB, words};
 
 pub(super) fn nbdinfo(flag: &str, uri: &str) -> Result<String> {
     Command::new("nbdinfo").args([flag, uri]).run()
@@ -134,8 +134,12 @@ fn a_deleted_disks_certificate_opens_no_export_of_the_next_disk_of_its_name() ->
         let former = cluster.sandbox().path("former");
         fs::rename(cluster.issue("guest", "db")?, &former)?;
         cluster.operate("disk delete db --force")?;
-        let rightful = cluster.issue("guest", "db")?;
-        let (guest, _) = tenant(cluster, "db", "ash")?;
+        let created = cluster.cli().disk_create("db", GIB, "ash")?;
+        // A certificate from a clock that runs ahead would look like this one.
+        let dated_later = cluster.issue("guest", "db")?;
+        let rightful = cluster.renew_guest("db")?;
+        let uri = cluster.guest_uri(&created.attach_uri, "db")?;
+        let guest = Guest::install(Layout::scattered(GIB, 4 * MIB), &uri)?;
         cluster.operate("standby add db --to birch")?;
         (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
         let begun = cluster.operate("backup begin db --name monday")?;
@@ -148,7 +152,9 @@ fn a_deleted_disks_certificate_opens_no_export_of_the_next_disk_of_its_name() ->
             cedar.follow_uri("db"),
             backup.to_owned(),
         ] {
-            refused(nbdinfo("--size", &showing(&former, &uri)), "policy")?;
+            for stranger in [&former, &dated_later] {
+                refused(nbdinfo("--size", &showing(stranger, &uri)), "policy")?;
+            }
             guest.verify(&showing(&rightful, &uri))?;
         }
         // The deletion has cost no revocation, and has left other names alone.
