@@ -16,7 +16,7 @@ A list of over 128 layers stores snapshots' ids in 8 bytes.
 
 ## Test
 
-`a_large_disk_that_grows_after_each_of_the_most_snapshots_keeps_them_all` in `lab/simulation/tests/snapshots/main.rs`, and `the_longest_list_fits_its_file` in `volume/history/chain.rs`.
+`a_large_disk_that_grows_after_each_of_the_most_snapshots_keeps_them_all` in `lab/simulation/tests/snapshots/main.rs`, and `the_longest_list_fits_its_file` in `volume/history/list.rs`.
 
 ## Cost
 

@@ -12,13 +12,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use serde::{Deserialize, Serialize};
-use tidewater_ownership::{BackupId, CutId, SnapshotId};
 use tidewater_version::FILE_FORMAT;
 
 use super::Holder;
 use super::appender::Appender;
 use super::layer::{Layer, SLOTS_MAX, slots_within};
+use super::list::{Holder as StoredHolder, StoredChain, StoredLayer};
 use crate::error::{Corruption, VolumeError};
 use crate::image::Image;
 use crate::state::StateFile;
@@ -30,62 +29,9 @@ const END_FILE: &str = "newest-layer";
 /// See [`History::doubt_snapshots`](super::History::doubt_snapshots).
 pub(super) const DOUBT_FILE: &str = "doubted";
 /// The most layers that a chain has. Their list must fit into a [`Slot`].
-const LAYERS_MAX: u16 = 300;
+pub(super) const LAYERS_MAX: u16 = 300;
 /// This many always fit in the layout that format 7 has.
 const UNPACKED_LAYERS_MAX: usize = 128;
-
-/// The value in [`LIST_FILE`].
-#[derive(Debug, Serialize, Deserialize)]
-struct StoredChain {
-    salt: u64,
-    slots: u32,
-    next_serial: u32,
-    /// No layer's file has a higher number than this, even if it is not listed.
-    names: u16,
-    /// Oldest first.
-    layers: Vec<StoredLayer>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-struct StoredLayer {
-    serial: u32,
-    name: u16,
-    /// It is left out if the layer before has the same.
-    size_bytes: Option<u64>,
-    /// This many entries are durable. Any others count only if the layer `is_open`.
-    length: u32,
-    is_open: bool,
-    holders: Vec<StoredHolder>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum StoredHolder {
-    Pin(CutId),
-    Backup(BackupId),
-    Snapshot(SnapshotId),
-    /// It takes half the bytes, but needs format 8.
-    PackedSnapshot([u8; 8]),
-}
-
-impl StoredHolder {
-    fn new(holder: Holder, is_packed: bool) -> Self {
-        match holder {
-            Holder::Pin(id) => Self::Pin(id),
-            Holder::Backup(id) => Self::Backup(id),
-            Holder::Snapshot(id) if is_packed => Self::PackedSnapshot(id.0.to_le_bytes()),
-            Holder::Snapshot(id) => Self::Snapshot(id),
-        }
-    }
-
-    fn holder(self) -> Holder {
-        match self {
-            Self::Pin(id) => Holder::Pin(id),
-            Self::Backup(id) => Holder::Backup(id),
-            Self::Snapshot(id) => Holder::Snapshot(id),
-            Self::PackedSnapshot(id) => Holder::Snapshot(SnapshotId(u64::from_le_bytes(id))),
-        }
-    }
-}
 
 /// One layer of a chain.
 #[derive(Clone, Debug)]
@@ -599,42 +545,5 @@ impl Chain {
 
     pub(super) fn is_closed(&self) -> bool {
         matches!(self.file, LazySlot::Closed)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_ownership::{BACKUPS_MAX, PINS_MAX, SNAPSHOTS_MAX};
-
-    use super::*;
-    use crate::storage::LocalDirectory;
-
-    #[test]
-    fn the_longest_list_fits_its_file() {
-        let snapshots = (0..SNAPSHOTS_MAX).map(|_| Holder::Snapshot(SnapshotId(u64::MAX)));
-        let others = (0..PINS_MAX + BACKUPS_MAX).map(|_| Holder::Backup(BackupId(u64::MAX)));
-        let mut holders = snapshots.chain(others);
-        // Each instant has a size of its own, and each layer a terabyte.
-        let layers = (0..LAYERS_MAX).map(|name| {
-            let holder = holders.next().map(|it| StoredHolder::new(it, true));
-            StoredLayer {
-                serial: (1 << 28) - 1,
-                name,
-                size_bytes: holder.map(|_| 1 << 46),
-                length: (1 << 28) - 1,
-                is_open: true,
-                holders: Vec::from_iter(holder),
-            }
-        });
-        let stored = StoredChain {
-            salt: u64::MAX,
-            slots: SLOTS_MAX,
-            next_serial: 1 << 28,
-            names: LAYERS_MAX,
-            layers: layers.collect(),
-        };
-        let root = tempfile::tempdir().unwrap();
-        let directory = LocalDirectory(root.path().to_owned());
-        Slot::create(&directory, Path::new(LIST_FILE), &stored).unwrap();
     }
 }

@@ -22,6 +22,7 @@ mod index;
 mod insertion;
 mod layer;
 mod layer_copier;
+mod list;
 mod lookup;
 mod merging;
 mod places;
