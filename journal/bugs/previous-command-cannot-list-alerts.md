@@ -8,4 +8,4 @@ Date: 2027-01-10. Status: fixed. Found by a model, testing the upgrade from 7fea
 
 **Fix.** Each kind that [the previous release lacks](../additions.md) is translated, with no list of its own. Its events are left out.
 
-**Test.** The story, from b108e9c6.
+**Test.** The story, from b108e9c6. Version 13 adds no kind, so it cannot fail between those two, and a unit test of `http/old_commands.rs` stands in with a kind that it calls new.
