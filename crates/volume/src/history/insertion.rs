@@ -45,6 +45,19 @@ impl Insertion {
         })
     }
 
+    /// Goes on against another `anchor`, unless the layer is too small for that or has been emptied.
+    pub(crate) fn with_anchor(self, anchor: Arc<FrozenView>) -> Option<Self> {
+        let is_whole = anchor
+            .image()
+            .history()
+            .chain
+            .lock()
+            .check_incoming()
+            .is_ok();
+        (is_whole && anchor.size_bytes() <= self.appender.layer.size_bytes)
+            .then_some(Self { anchor, ..self })
+    }
+
     /// Adds those blocks of `runs` that it lacks. After an error it must be dropped.
     pub(crate) fn add(&mut self, runs: &[OldRun]) -> io::Result<()> {
         let mut old = OldBlocks::default();

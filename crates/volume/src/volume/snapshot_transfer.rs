@@ -329,13 +329,60 @@ impl SnapshotReceiver {
     /// Takes the anchor that `offer` asks for.
     pub fn begin(volume: &Arc<Volume>, offer: &SnapshotOffer) -> io::Result<Self> {
         expect_room(&*volume.directory, offer.bytes)?;
+        let doubt_count = volume.image.history().doubt_count();
+        let (anchor, state) = Self::take_anchor(volume, offer)?;
+        let insertion = Insertion::begin(anchor, offer.snapshot.size_bytes)?;
+        Ok(Self::new(volume, offer, insertion, doubt_count, state))
+    }
+
+    /// Takes `offer` in the place of this one's. If that is a new one of the same snapshot, as after the owner's restart, the
+    /// blocks that have come are kept. They are the snapshot's own, whatever the anchor is.
+    pub fn resume(self, offer: &SnapshotOffer) -> io::Result<Self> {
+        let volume = Arc::clone(&self.volume);
+        if self.offer.number == offer.number {
+            return Ok(self);
+        }
+        let doubt_count = volume.image.history().doubt_count();
+        let is_same = self.offer.snapshot.id == offer.snapshot.id && !self.has_lost_blocks;
+        if let Some(insertion) = Some(self.insertion).filter(|_| is_same) {
+            let (anchor, state) = Self::take_anchor(&volume, offer)?;
+            if let Some(insertion) = insertion.with_anchor(anchor) {
+                // The former anchor's layer would otherwise be given every block that is added.
+                volume.keep_up_history()?;
+                return Ok(Self::new(&volume, offer, insertion, doubt_count, state));
+            }
+        }
+        Self::begin(&volume, offer)
+    }
+
+    fn new(
+        volume: &Arc<Volume>,
+        offer: &SnapshotOffer,
+        insertion: Insertion,
+        doubt_count: u64,
+        state: AnchorState,
+    ) -> Self {
+        Self {
+            volume: Arc::clone(volume),
+            offer: offer.clone(),
+            insertion,
+            doubt_count,
+            has_lost_blocks: (offer.anchor)
+                .is_some_and(|it| volume.image.history().is_incomplete(it)),
+            state,
+        }
+    }
+
+    fn take_anchor(
+        volume: &Volume,
+        offer: &SnapshotOffer,
+    ) -> io::Result<(Arc<FrozenView>, AnchorState)> {
         volume.restore_snapshots()?;
         volume.image.history().merge_if_crowded(&volume.image);
         volume
             .state
             .raise_format(tidewater_version::FILE_FORMAT_STAMPS)?;
-        let (mut state, doubt_count) =
-            (AnchorState::default(), volume.image.history().doubt_count());
+        let mut state = AnchorState::default();
         let anchor = match offer.anchor.map(Holder::Snapshot) {
             Some(holder) => FrozenView::open_held(
                 &volume.image,
@@ -359,15 +406,7 @@ impl SnapshotReceiver {
         let size_bytes = offer.snapshot.size_bytes;
         let anchor = anchor.filter(|_| volume.size_bytes() >= size_bytes);
         let anchor = anchor.filter(|it| offer.anchor.is_some() || it.size_bytes() >= size_bytes);
-        Ok(Self {
-            volume: Arc::clone(volume),
-            offer: offer.clone(),
-            insertion: Insertion::begin(anchor.ok_or(VolumeError::StandbyElsewhere)?, size_bytes)?,
-            doubt_count,
-            has_lost_blocks: (offer.anchor)
-                .is_some_and(|it| volume.image.history().is_incomplete(it)),
-            state,
-        })
+        Ok((anchor.ok_or(VolumeError::StandbyElsewhere)?, state))
     }
 
     /// Returns the offer that this has taken.

@@ -113,7 +113,7 @@ impl Story {
         let [owner, replica] = [None, Some(peer)].map(|it| Arc::clone(self.world.volume(it)));
         let holds = replica.trusted_snapshots(&held(&owner))?;
         let sender = SnapshotSender::begin(&owner, replica.identity().copy, &holds, |_| true)?;
-        let Some(sender) = sender else {
+        let Some(mut sender) = sender else {
             return Ok(false);
         };
         stir(self);
@@ -129,6 +129,14 @@ impl Story {
                 if fastrand::u8(..12) == 0 {
                     self.resumptions += 1;
                     late = runs.into_iter().filter(|_| fastrand::bool()).collect();
+                    if fastrand::bool() {
+                        // The owner has forgotten its offer.
+                        let to = replica.identity().copy;
+                        let again = SnapshotSender::begin(&owner, to, &holds, |_| true)?;
+                        sender = again.ok_or(io::ErrorKind::NotFound)?;
+                        receiver.add(&std::mem::take(&mut late))?;
+                        receiver = receiver.resume(sender.offer())?;
+                    }
                     continue 'connection;
                 }
                 self.sent_blocks += runs.iter().map(|it| it.blocks.len()).sum::<u64>();

@@ -164,8 +164,8 @@ pub(super) async fn receive(
     let shared = Arc::clone(copy);
     let accepted = unblock(move || {
         let unfinished = &mut *shared.received_snapshots.unfinished.lock();
-        let receiver = match unfinished.take().filter(|it| it.offer().number == number) {
-            Some(resumed) => resumed,
+        let receiver = match unfinished.take() {
+            Some(earlier) => earlier.resume(&offer)?,
             None => SnapshotReceiver::begin(&shared.volume, &offer)?,
         };
         io::Result::Ok(unfinished.insert(receiver).state())
