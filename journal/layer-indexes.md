@@ -20,3 +20,16 @@ All the lists of an agent take at most 32 MiB of memory. One above 128 KiB goes 
 The file gives way before any view does, and then needs 40 bytes of memory for each MiB of old blocks. With neither memory nor room a read scans the heads, which is slow but right. So does one that finds a list damaged.
 
 A revert used to ask a bitmap for all the changes in the next GiB, at each step of 4 MiB. Lists would make that quadratic, so it now looks at doubling windows until it has enough.
+
+## Measurements
+
+These are single runs of an unoptimised build on a busy machine.
+
+| case | result |
+| --- | --- |
+| 16 readers of a standby, after 160 MB of scattered writes | 9 MiB of the drive, where they had filled it |
+| 32 readers of a snapshot, after 4 GiB of zeroes | 10 MiB of memory, where they had taken 1.6 GB |
+| 64 readers among 256 snapshots of 2 TiB, with 200 scattered blocks after each | 13 MiB of memory and 3 MiB of the drive |
+| a read of 4 KiB there, through 4 layers and through 256 | 0.3 ms and 1.7 ms |
+
+Those 256 layers had their lists in memory. So many layers with lists in files have not been measured, nor has a read that scans the heads.
