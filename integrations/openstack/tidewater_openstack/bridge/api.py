@@ -46,6 +46,9 @@ class OpenStack:
     def servers_on(self, host: str) -> Iterator[Json]:
         return self._pages("servers/detail", "servers", {"all_tenants": 1, "host": host})
 
+    def builds(self) -> Iterator[Json]:
+        return self._pages("servers/detail", "servers", {"all_tenants": 1, "status": "BUILD"})
+
     def groups(self) -> list[Json]:
         found: list[Json] = []
         while page := self.nova("GET", f"os-server-groups?all_projects=1&offset={len(found)}")["server_groups"]:

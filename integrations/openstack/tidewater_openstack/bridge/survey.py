@@ -68,6 +68,8 @@ class Survey:
         if self._latest_change and time.monotonic() - self._listed_at < GAP_SECONDS_MAX:
             since, servers = (datetime.fromisoformat(self._latest_change) - OVERLAP).isoformat(), self._servers
         servers = servers | {it["id"]: it for it in self._api.servers(since)}
+        # A new server is missing from the changes until its first host has begun to build it.
+        servers |= {it["id"]: it for it in self._api.builds()}
         servers |= {it["id"]: it for host in hosts for it in self._api.servers_on(host)}
         latest = max([self._latest_change, *(it.get("updated", "") for it in servers.values())])
         # A time from a clock that ran ahead would hide every change until then.
