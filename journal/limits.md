@@ -23,22 +23,6 @@ A drive confirms a commit's record, keeps the old contents, and loses power befo
 Both drives hold the same bytes, and the twin must open, so the other does too. A commit that waits for more writes only moves this: the drive then drops all of them, and the twin's power fails before the first.
 Only a witness elsewhere closes it, which a sync standby is. A receipt before each answer would still catch a drive that drops just one of the two writes, [at half the rate of commits](one-flush.md). Nobody else has checked this proof yet.
 
-## A postdated certificate that no agent has seen
-
-A guest's certificate is issued offline at 10:00, by a clock that says 10:30, and is not used. Its disk is deleted at 10:10, a restore makes the registry forget it, and another gets the name. In the harmless twin a right clock issues the same bytes at 10:30, for the new disk.
-The cluster first sees either at 10:31, and P121 demands that the twin works. The way out is an operator's word for each certificate of a name that has been used before. The same holds for a guest or a host that is revoked by name.
-It does not help to see the certificate before its date, at 10:20. The twin's issuer is then only ten minutes ahead, and certificates allow clocks an hour.
-
-## A name that was used again before the upgrade
-
-Version 11 deleted `db` at 10:00, and made another at 10:05. The old guest's certificate is from 09:00. In the harmless twin the deleted disk was `web`, and the certificate was issued at 09:00 for the coming `db`, as the manual showed.
-A tombstone of that version has no name, and its hosts keep none. Events and moves may have had it, but they expire. The twin's guest must go on through the upgrade, so the old one does too. The way out is an operator who revokes it.
-
-## A cluster that has lost everything
-
-The registry and every host's data directory are lost, and the authority is not. In the harmless twin the cluster is new, and a guest's certificate was issued before the first controller started, as the manual shows.
-Both have an empty registry, new hosts and the same certificate. The authority is offline and knows of no disk. The way out is a new authority.
-
 ## An older key whose number nobody has
 
 etcd refuses a certificate only by its serial number. Version 11 took that from a hash of the key or at random, so no list can hold a key of which no record is left.

@@ -30,8 +30,28 @@ A disk whose creation has failed counts as deleted. The tombstone cannot tell it
 
 ## What is left
 
-- A certificate that is dated after the deletion, and that no agent has seen, is [a limit](limits.md#a-postdated-certificate-that-no-agent-has-seen).
-- So is [a disk that version 11 has made](limits.md#a-name-that-was-used-again-before-the-upgrade).
+- A certificate that is dated after the deletion, and that no agent has seen, is [open](#a-postdated-certificate-that-no-agent-has-seen).
+- So is [a disk that version 11 has made](#a-name-that-was-used-again-before-the-upgrade).
 - An empty registry knows that it stands in for a lost one by the disks that it takes in, or by a host that has another registry's standing. It then stores a tombstone without a name.
-  With neither, [it takes every name for new](limits.md#a-cluster-that-has-lost-everything).
+  With neither, [it takes every name for new](#a-cluster-that-has-lost-everything).
 - A controller's clock that is ahead has new disks refuse ordinary certificates until that time has come. [One that names the disk's id](bugs/fast-clock-locks-new-guests-out.md) works at once.
+
+## What is still open
+
+The three cases below were once called limits. Each twin needs a certificate without a disk's id, so requiring the id would close them, and they are open defects.
+
+### A postdated certificate that no agent has seen
+
+A guest's certificate is issued offline at 10:00, by a clock that says 10:30, and is not used. Its disk is deleted at 10:10, a restore makes the registry forget it, and another gets the name. In the harmless twin a right clock issues the same bytes at 10:30, for the new disk.
+The cluster first sees either at 10:31, and P121 demands that the twin works. The way out is an operator's word for each certificate of a name that has been used before. The same holds for a guest or a host that is revoked by name.
+It does not help to see the certificate before its date, at 10:20. The twin's issuer is then only ten minutes ahead, and certificates allow clocks an hour.
+
+### A name that was used again before the upgrade
+
+Version 11 deleted `db` at 10:00, and made another at 10:05. The old guest's certificate is from 09:00. In the harmless twin the deleted disk was `web`, and the certificate was issued at 09:00 for the coming `db`, as the manual showed.
+A tombstone of that version has no name, and its hosts keep none. Events and moves may have had it, but they expire. The twin's guest must go on through the upgrade, so the old one does too. The way out is an operator who revokes it.
+
+### A cluster that has lost everything
+
+The registry and every host's data directory are lost, and the authority is not. In the harmless twin the cluster is new, and a guest's certificate was issued before the first controller started, as the manual shows.
+Both have an empty registry, new hosts and the same certificate. The authority is offline and knows of no disk. The way out is a new authority.
