@@ -50,6 +50,12 @@ impl Host {
         self.readers.push((reader, content));
     }
 
+    /// Has a successor go on with the backups of its `predecessor`, and checks them.
+    pub(crate) fn inherit_backups(&mut self, predecessor: &Self) {
+        self.backups.contents = predecessor.backups.contents.clone();
+        self.restore_backups();
+    }
+
     /// Takes over the backups that a new process has found, and checks them.
     pub(crate) fn restore_backups(&mut self) {
         self.backups.open = self.volume.take_restored_backups();

@@ -99,7 +99,9 @@ impl World {
                     point: Some(seed.point),
                     checkpoint: Some(seed.checkpoint),
                 };
-                Host::succeed(disk, successor, size_bytes, &succession)
+                let mut host = Host::succeed(disk, successor, size_bytes, &succession);
+                host.inherit_backups(old);
+                host
             }
             None => Host::install(disk, successor, size_bytes, false),
         };
