@@ -3,7 +3,7 @@
 //! No cluster has two disks of one name at a time. So a backup of another `db`, made while this `db` existed, is from
 //! another cluster. Nothing shows that if one cluster's backups had all ended before the other's disk was made.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
 use tidewater_api::BackupSubject;
@@ -12,9 +12,6 @@ use tidewater_ownership::DiskId;
 use crate::bucket::Damage;
 use crate::point::{Point, StoredDisk};
 use crate::{Archive, REQUESTS_IN_FLIGHT};
-
-/// How many of a series' points are read, so that a long history does not delay a restore. The value is a judgement.
-const POINTS_READ_MAX: usize = 64;
 
 fn created_at(id: DiskId) -> Timestamp {
     Timestamp::from_millisecond((id.as_u128() >> 80) as i64).unwrap_or(Timestamp::MAX)
@@ -31,8 +28,7 @@ impl Archive {
             return Ok(());
         };
         for (series, runs) in &self.series_with(subject).await? {
-            let recent =
-                (runs.points().rev().filter(|run| run.began_at > since)).take(POINTS_READ_MAX);
+            let recent = runs.points().rev().filter(|run| run.began_at > since);
             let mut points = stream::iter(recent)
                 .map(async |run| (run, Point::read(self, series, run).await))
                 .buffered(REQUESTS_IN_FLIGHT);
@@ -41,23 +37,22 @@ impl Archive {
                     Err(error) if error.is::<Damage>() => continue,
                     point => point?,
                 };
+                let shares_a_disk =
+                    (other.disks.iter()).any(|it| chosen.disks.iter().any(|own| own.id == it.id));
+                let is_other_vm = matches!(subject, BackupSubject::Vm(_)) && !shares_a_disk;
                 let has_overlapped = |own: &StoredDisk, theirs: &StoredDisk| {
-                    own.name == theirs.name
-                        && own.id != theirs.id
+                    (is_other_vm || (own.name == theirs.name && own.id != theirs.id))
                         && created_at(own.id) < run.began_at
                         && created_at(theirs.id) < chosen.at
                 };
-                let has_namesake =
-                    |own: &&StoredDisk| other.disks.iter().any(|it| has_overlapped(own, it));
-                if let Some(disk) = chosen.disks.iter().find(has_namesake) {
-                    bail!(
-                        "two disks named {} have been backed up side by side, probably by two clusters. Choose one with \
-                         `--at {}` or `--at {}`, and give each cluster its own archive",
-                        disk.name,
-                        chosen.at,
-                        other.at
-                    );
-                }
+                ensure!(
+                    !(chosen.disks.iter())
+                        .any(|own| other.disks.iter().any(|it| has_overlapped(own, it))),
+                    "{subject} has backups of different disks that existed side by side, perhaps in two clusters. Choose \
+                     one with `--at {}` or `--at {}`. Each cluster needs its own archive",
+                    chosen.at,
+                    other.at
+                );
             }
         }
         Ok(())

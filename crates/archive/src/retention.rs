@@ -50,7 +50,16 @@ impl Retention {
             };
             let found: Self = serde_json::from_slice(&found)?;
             match found.oldest(now) < found.renewed_by {
-                true => all.push(found),
+                true => {
+                    if found.renewed_by < now && found.keep > self.keep {
+                        tracing::warn!(
+                            "points stay for {:#}, as a service that has stopped had asked. Delete {} to end that",
+                            jiff::SignedDuration::try_from(found.keep)?,
+                            bucket.url_of(&name)
+                        );
+                    }
+                    all.push(found);
+                }
                 false => bucket.delete(&name).await?,
             }
         }

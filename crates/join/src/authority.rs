@@ -69,6 +69,9 @@ struct Invitation {
     secret_hash: String,
     expires_at: Timestamp,
     may_replace: bool,
+    /// Whether etcd was founded without this host, which must therefore found none.
+    #[serde(default)]
+    is_latecomer: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +109,16 @@ impl Authority {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
+    /// Has the token of `host` say that etcd was founded without that host.
+    pub fn mark_latecomer(&self, host: &HostName) -> Result<()> {
+        let file = self.token_file(host, "json");
+        let invitation = Invitation {
+            is_latecomer: true,
+            ..read(&file)?.ok_or(Refusal::Unknown)?
+        };
+        write(&file, &invitation)
+    }
+
     /// The machines that run the cluster's controllers.
     pub fn controllers(&self) -> Result<Controllers> {
         Ok(self.cluster()?.controllers)
@@ -129,6 +142,7 @@ impl Authority {
             secret_hash: hash(&secret),
             expires_at: Timestamp::now().checked_add(lifetime)?,
             may_replace,
+            is_latecomer: false,
         };
         write(&self.token_file(host, "json"), &invitation)?;
         Ok(Token {
@@ -172,12 +186,13 @@ impl Authority {
         // address that it has shown that it can use.
         let (expected, seen) = (request.address, source);
         ensure!(expected == seen, Refusal::Address { expected, seen });
-        let grant = self.sign(
+        let mut grant = self.sign(
             host,
             source,
             &request.signing_requests,
             invitation.may_replace,
         )?;
+        grant.is_replacement |= invitation.is_latecomer;
         let redemption = Redemption {
             secret_hash,
             signing_requests: request.signing_requests,

@@ -49,7 +49,7 @@ pub struct Grant {
     pub certificates: BTreeMap<Role, String>,
     /// The cluster's controllers.
     pub controllers: Controllers,
-    /// Whether the host has had certificates before.
+    /// Whether the host has had certificates before, or etcd was founded without it.
     pub is_replacement: bool,
 }
 

@@ -37,6 +37,9 @@ pub struct Host {
     pub protocol_version: Version,
     /// Nothing is placed on a cordoned host.
     pub cordoned: bool,
+    /// A host whose patch is still on trial takes only what is sent there by name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub soaking: bool,
     /// Describes each of the host's drives and paths that is far slower than its peers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub slow: Vec<String>,

@@ -145,7 +145,7 @@ async fn place(
     };
     let bytes: u64 = disks.iter().map(StoredDisk::data_bytes).sum();
     let mut hosts = cluster.client.hosts(&HostFilter::default()).await?;
-    hosts.retain(|it| it.up && !it.cordoned && it.free_bytes >= bytes);
+    hosts.retain(|it| it.up && !it.cordoned && !it.soaking && it.free_bytes >= bytes);
     hosts.sort_by_key(|it| Reverse(it.free_bytes));
     for host in hosts.iter().take(HOSTS_TRIED_MAX) {
         if !delete(cluster, uploads).await.is_empty() {

@@ -49,6 +49,7 @@ pub fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Host {
         booted_at: system.map(|it| clock::from_unix_seconds(it.booted_at)),
         protocol_version: entry.protocol_version,
         cordoned: entry.cordoned || cluster.catalog.emptying(name).is_some(),
+        soaking: cluster.is_soaking(name),
         slow: crate::health::describe_host(cluster, name),
         safe_to_power_off: is_safe_to_power_off(cluster, name),
         unsafe_reasons: Vec::new(),

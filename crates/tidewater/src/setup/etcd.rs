@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use tidewater_join::{Controllers, Grant};
+use tidewater_ownership::HostName;
 use tidewater_transport::authority::CONTROLLERS_NAME;
 use tidewater_transport::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 
@@ -67,6 +68,17 @@ fn settings() -> Vec<String> {
     let text = fs::read_to_string(SETTINGS).unwrap_or_default();
     let lines = text.lines().filter(|line| line.starts_with("ETCD_"));
     lines.map(str::to_owned).collect()
+}
+
+/// Whether this machine has a member, whose etcd was founded without `host`.
+pub(super) fn was_founded_without(host: &HostName) -> bool {
+    let lists_host = |line: &String| {
+        let members = line
+            .strip_prefix("ETCD_INITIAL_CLUSTER=")
+            .unwrap_or_default();
+        (members.split(',')).any(|it| it.split('=').next() == Some(host.as_str()))
+    };
+    is_configured() && !settings().iter().any(lists_host)
 }
 
 fn is_configured() -> bool {

@@ -9,7 +9,7 @@ use tidewater_api::units::parse_duration;
 use tidewater_join::Authority;
 use tidewater_ownership::HostName;
 
-use super::{AUTHORITY_DIRECTORY, CONTROLLER_SETTINGS, Settings};
+use super::{AUTHORITY_DIRECTORY, CONTROLLER_SETTINGS, Settings, etcd};
 use crate::output::Output;
 
 /// How long a token works, unless the operator chooses otherwise.
@@ -64,6 +64,10 @@ impl TokenCommand {
                 expect_one_registry(&authority)?;
                 let token =
                     authority.create_token(&host, valid_for.unwrap_or(LIFETIME), replace)?;
+                if authority.controllers()?.contains_key(&host) && etcd::was_founded_without(&host)
+                {
+                    authority.mark_latecomer(&host)?;
+                }
                 output.answer(&json!({ "host": host, "token": token.to_string() }), &token)
             }
             Self::Revoke { host } => {
