@@ -230,8 +230,9 @@ pub fn outcome(cluster: &Cluster, (id, disks): &Ordered) -> Option<ApiResult<()>
         let is_done = list.revert().is_some_and(|it| it.has_done(*id));
         if let Some(bytes) = lacking_bytes(cluster, record, *id).filter(|_| !is_done && !is_open) {
             return Some(Err(ApiError::conflict(format!(
-                "cannot revert {}: that takes {}, and its drive on {} is too full. Nothing has been changed. Make room \
-                 there, or move the disk first",
+                "cannot revert {}: that takes {}, and its drive on {} is too full. The disk's data is unchanged, but \
+                 memory that was saved before now needs `disk attach --resume` with `--force`. Make room there, or move \
+                 the disk first",
                 record.name,
                 show_size(bytes),
                 record.owner.host

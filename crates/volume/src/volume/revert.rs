@@ -15,11 +15,15 @@ use tidewater_ownership::Position;
 use super::Volume;
 use crate::history::FrozenView;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, pieces, within};
+use crate::write_op::WriteOp;
 
 /// The most that one call of [`Volume::writes_back_to`] reads.
 const READ_BYTES_MAX: u64 = 4 << 20;
 /// The most that one call looks through.
 const SPAN_BYTES_MAX: u64 = 1 << 30;
+
+/// A layer has two blocks of heads for every 256 of data.
+const DATA_PER_HEADS: u64 = 128;
 
 /// One step of a revert.
 #[derive(Debug, Default)]
@@ -83,14 +87,16 @@ impl Volume {
         };
         // A block that cannot be read is mended by the write.
         if !self.read_image(&piece).is_ok_and(|now| now == old) {
-            step.writes.push(match old.iter().all(|it| *it == 0) {
-                true => zeroing(&piece),
-                false => Request::Write {
-                    offset: piece.start,
-                    data: old.into(),
+            // Zeroes that were written as data would take room that nobody has claimed.
+            let request = |write: WriteOp| match write {
+                WriteOp::Data { offset, data } => Request::Write {
+                    offset,
+                    data,
                     fua: false,
                 },
-            });
+                WriteOp::Zero { .. } => zeroing(&write.bytes()),
+            };
+            (step.writes).extend(WriteOp::sparse(piece.start, &old.into()).map(request));
         }
         Ok(())
     }
@@ -117,27 +123,37 @@ impl Volume {
         self.unreadable().has_lasted_since(began)
     }
 
-    /// Returns about how much space it takes to make `bytes` read as `snapshot`. That is for the image's holes, and for what
-    /// later snapshots keep of the blocks that are overwritten. It blocks.
+    /// Returns about how much space it takes to make `bytes` read as `snapshot`. That is for the image's holes and its shared
+    /// blocks, and for what later snapshots keep of the blocks that are overwritten. It blocks.
     pub fn room_to_revert(&self, snapshot: &FrozenView, bytes: ByteRange) -> io::Result<u64> {
-        let (image, mut needed_bytes) = (&self.image, 0);
-        let end = bytes.end.min(snapshot.size_bytes());
-        for span in pieces(bytes.start.min(end)..end, SPAN_BYTES_MAX) {
-            for run in snapshot.saved_in(&span)? {
-                let mut hole_bytes = run.end - run.start;
-                for data in image.data_in(run) {
-                    let data = data?;
-                    hole_bytes -= data.end - data.start;
-                    needed_bytes += image.history().unsaved_bytes_in(data);
+        let image = &self.image;
+        let (mut hole_bytes, mut unsaved_bytes, mut shared_bytes) = (0, 0, 0);
+        let mut count_data_in = |run: ByteRange| {
+            let mut data_bytes = 0;
+            for data in image.data_in(run) {
+                for piece in pieces(data?, READ_BYTES_MAX) {
+                    let length = piece.end - piece.start;
+                    data_bytes += length;
+                    shared_bytes += length * u64::from(image.file().is_shared(&piece));
+                    unsaved_bytes += image.history().unsaved_bytes_in(piece);
                 }
-                needed_bytes += hole_bytes * u64::from(!image.is_thick());
+            }
+            io::Result::Ok(data_bytes)
+        };
+        let end = snapshot.size_bytes().clamp(bytes.start, bytes.end);
+        for span in pieces(bytes.start..end, SPAN_BYTES_MAX) {
+            for run in snapshot.saved_in(&span)? {
+                hole_bytes += run.end - run.start - count_data_in(run)?;
             }
         }
+        // What the disk has grown by is zeroed.
+        count_data_in(end..bytes.end)?;
         // A trim of a thin image frees as much as it saves, so only the snapshot's old data can cost anything.
-        Ok(match image.is_thick() {
-            true => needed_bytes,
-            false => needed_bytes.min(self.snapshot_bytes()),
-        })
+        let own_bytes = match image.is_thick() {
+            true => unsaved_bytes,
+            false => (hole_bytes + unsaved_bytes).min(self.snapshot_bytes()),
+        };
+        Ok(own_bytes + shared_bytes + unsaved_bytes / DATA_PER_HEADS)
     }
 
     fn read_image(&self, bytes: &ByteRange) -> io::Result<Vec<u8>> {
