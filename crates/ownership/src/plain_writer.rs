@@ -119,6 +119,8 @@ pub enum Seating {
 pub struct PlainWriter {
     note: WriterNote,
     seats: Vec<PlainConnection>,
+    /// Whether anybody has had a seat since the note was read or inherited.
+    has_seen_writer: bool,
     /// Since when this owner has seen the writer without a seat.
     absent_since: Option<Instant>,
     /// The one that has asked last comes last.
@@ -160,12 +162,12 @@ impl PlainWriter {
 
     /// Whether `connection`, which has a seat, may write with no further call.
     pub fn is_alone(&self, connection: &PlainConnection) -> bool {
-        self.waiters.is_empty() && self.note.lists(connection)
+        self.waiters.is_empty() && self.note.lists(connection) && !self.note.has_lost(connection)
     }
 
     /// Whether `connection`, which has written, may not even read any more.
     pub fn bars(&self, connection: &PlainConnection) -> bool {
-        self.note.bars(connection, true)
+        self.note.bars(connection) || self.note.doubts(connection, self.has_seen_writer)
     }
 
     fn is_taken(&mut self, client: &PlainClient, now: Instant) -> bool {
@@ -184,7 +186,7 @@ impl PlainWriter {
     pub fn sit(&mut self, place: Place<'_>, period: PlainPeriod, now: Instant) -> Seating {
         self.enter(period);
         let (connection, epoch) = (place.connection, period.epoch);
-        if self.note.bars(connection, place.has_written) {
+        if self.note.bars(connection) || (place.has_written && self.bars(connection)) {
             self.note.revise(epoch, |it| it.oust(connection.id));
             return Seating::Barred;
         }
@@ -202,7 +204,7 @@ impl PlainWriter {
         }
         self.seats
             .extend((!place.is_seated).then(|| connection.clone()));
-        self.absent_since = None;
+        (self.absent_since, self.has_seen_writer) = (None, true);
         Seating::Seated
     }
 
@@ -217,9 +219,23 @@ impl PlainWriter {
         }
     }
 
-    /// Call this before each write from `address`.
-    pub fn note_write(&mut self, address: ClientAddress) {
-        self.waiters.retain(|it| it.address == address);
+    /// Lists a new connection if it may be the writer's own, which has lost another. Returns whether it is listed, and so
+    /// counts as one that has written. Until it does write, the lost one may still come back.
+    #[must_use]
+    pub fn resume(&mut self, connection: &PlainConnection, period: PlainPeriod) -> bool {
+        self.enter(period);
+        self.note.lists(connection)
+            || (self.seated().is_none()
+                && !self.note.bars(connection)
+                && (self.note).revise(period.epoch, |it| it.resume(connection, period.issued)))
+    }
+
+    /// Call this before each write of `connection`, which has a seat.
+    pub fn note_write(&mut self, connection: &PlainConnection) {
+        (self.waiters).retain(|it| it.address == connection.client.address);
+        if self.note.has_lost(connection) {
+            (self.note).revise(self.period.epoch, |it| it.set_lost(connection, false));
+        }
     }
 
     /// Notes the end of the route for which `connection` has a seat.

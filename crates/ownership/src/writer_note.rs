@@ -103,14 +103,18 @@ impl WriterNote {
             })
     }
 
-    /// Whether `connection` may never use the disk again. If it `has_written`, that may be so for lack of evidence.
-    pub(crate) fn bars(&self, connection: &PlainConnection, has_written: bool) -> bool {
+    /// Whether `connection` is known to have lost the disk, or to have ended.
+    pub(crate) fn bars(&self, connection: &PlainConnection) -> bool {
+        self.ousted.contains(&connection.id) || self.left.contains(&connection.id)
+    }
+
+    /// Whether `connection`, which has written, is missing from the note, and may have been passed. A writer that this owner has
+    /// not seen may be an earlier one, whose successor a crash has kept from being stored.
+    pub(crate) fn doubts(&self, connection: &PlainConnection, is_seen: bool) -> bool {
         let has_rival = (self.holder()).is_some_and(|it| it.address != connection.client.address);
-        let is_in_doubt = has_written
-            && connection.id != ConnectionId::UNNAMED
-            && (self.has_forgotten || has_rival)
-            && !self.lists(connection);
-        is_in_doubt || self.ousted.contains(&connection.id) || self.left.contains(&connection.id)
+        connection.id != ConnectionId::UNNAMED
+            && (self.has_forgotten || (has_rival && is_seen))
+            && !self.lists(connection)
     }
 
     /// Makes `change` on behalf of the owner in `epoch`.
@@ -163,6 +167,29 @@ impl WriterNote {
         here.open.push(connection.id);
         self.issued = issued;
         true
+    }
+
+    /// Lists `connection` if it comes from the address of a writer that has not left. No lost connection is forgotten.
+    pub(crate) fn resume(&mut self, connection: &PlainConnection, issued: AttachmentNumber) -> bool {
+        let has_lost = (self.through.get(&connection.client.through))
+            .is_some_and(|it| it.has_lost || it.incarnation != connection.incarnation);
+        let is_writers = self.address == Some(connection.client.address) && !self.through.is_empty();
+        let is_added = is_writers && self.add(connection, issued);
+        if is_added {
+            self.set_lost(connection, has_lost);
+        }
+        is_added
+    }
+
+    /// Whether the writer has lost a connection to the host of `connection`.
+    pub(crate) fn has_lost(&self, connection: &PlainConnection) -> bool {
+        (self.through.get(&connection.client.through)).is_some_and(|it| it.has_lost)
+    }
+
+    pub(crate) fn set_lost(&mut self, connection: &PlainConnection, has_lost: bool) {
+        if let Some(here) = self.through.get_mut(&connection.client.through) {
+            here.has_lost = has_lost;
+        }
     }
 
     /// Notes that `connection` has ended, and whether its client `has_closed` it.
@@ -226,6 +253,6 @@ mod tests {
 
         (1000..1000 + CONNECTIONS_MAX).for_each(|id| note.remove(&connection(id, 2), true));
         assert_eq!(note.may_return(issued), None);
-        assert!((0..CONNECTIONS_MAX).all(|id| note.bars(&connection(id, 1), true)));
+        assert!((0..CONNECTIONS_MAX).all(|id| note.doubts(&connection(id, 1), false)));
     }
 }

@@ -328,7 +328,7 @@ impl Search {
         }
         let ticket = (waiting.map(|it| it.ticket)).filter(|_| !self.has(Flaw::WriteWithoutTicket));
         match self.sit(world, id, ticket) {
-            Some(Seating::Seated) => world.owner.rule.note_write(own.name.client.address),
+            Some(Seating::Seated) => world.owner.rule.note_write(&own.name),
             Some(Seating::Taken) => return Self::ask(world, id, waiting),
             _ => return refused(),
         }
@@ -666,4 +666,36 @@ fn each_rule_that_is_left_out_brings_its_bug_back() {
         println!("{history}");
         assert!(history.ends_with(bug), "{history}");
     }
+}
+
+#[test]
+fn a_writer_that_reconnects_keeps_its_place_and_only_its_write_lets_a_revert_follow() {
+    let (mut rule, period, now) = (PlainWriter::default(), PlainPeriod::default(), Instant::now());
+    let [lost, look, back, rival] = [(1, 5), (2, 5), (3, 5), (4, 6)].map(|(id, address)| PlainConnection {
+        id: ConnectionId(id),
+        client: PlainClient {
+            address: ClientAddress::Ip([10, 0, 0, address].into()),
+            through: host(),
+        },
+        incarnation: id.min(2),
+    });
+    let place = |connection| Place {
+        connection,
+        has_written: false,
+        is_seated: false,
+        ticket: None,
+    };
+    assert_eq!(rule.sit(place(&lost), period, now), Seating::Seated);
+    rule.rise(&lost, now);
+    assert!(rule.resume(&look, period) && !rule.resume(&rival, period));
+    rule.farewell(&look, true, period);
+    assert!(rule.note().may_return(period.issued).is_some());
+
+    assert!(rule.resume(&back, period));
+    assert_eq!(rule.sit(place(&back), period, now), Seating::Seated);
+    assert_eq!(rule.sit(place(&rival), period, now + 2 * WRITER_SILENCE_MAX), Seating::Taken);
+    assert!(!rule.is_alone(&back));
+    rule.note_write(&back);
+    rule.farewell(&back, true, period);
+    assert_eq!(rule.note().may_return(period.issued), None);
 }

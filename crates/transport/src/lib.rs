@@ -52,5 +52,5 @@ pub use revocation::{Bar, Revocation, filed_under};
 pub use rustls;
 pub use security::Security;
 pub use series::Series;
-pub use tcp::{TcpSendCounters, transferred_bytes};
+pub use tcp::{TcpSendCounters, transferred_bytes, unanswered_for};
 pub use thread::{ThreadPool, is_thread_shared};

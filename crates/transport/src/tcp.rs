@@ -69,6 +69,16 @@ pub fn transferred_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
     Ok(info.tcpi_bytes_acked + info.tcpi_bytes_received)
 }
 
+/// Returns for how long the peer's machine has answered nothing, if it has ignored probes or data. A machine whose
+/// process merely does not read still answers, however seldom it is asked.
+pub fn unanswered_for(socket: BorrowedFd<'_>) -> io::Result<Option<Duration>> {
+    let info = info(socket)?;
+    let has_ignored_data = info.tcpi_retransmits > 0
+        && (1000..info.tcpi_last_ack_recv).contains(&info.tcpi_last_data_sent);
+    let silence = Duration::from_millis(info.tcpi_last_ack_recv.into());
+    Ok((info.tcpi_probes > 1 || has_ignored_data).then_some(silence))
+}
+
 /// Returns what [`acknowledged_bytes`] will be once everything written so far has arrived.
 pub(crate) fn written_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
     loop {

@@ -497,6 +497,7 @@ impl Sender {
             _ => return Err(Error::Fenced),
         };
         copy.note_replica(to).await?;
+        copy.forget_writer_told(to.copy);
         let Some(told) = self.stop.run_until_cancelled(copy.tell_revert(to)).await else {
             return Ok(());
         };

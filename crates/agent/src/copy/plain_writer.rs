@@ -107,6 +107,11 @@ impl LocalCopy {
         self.writers.rule.lock().note().serial()
     }
 
+    /// Has the note sent to `replica` again. Call this as a stream begins, since that copy may have been made anew.
+    pub(super) fn forget_writer_told(&self, replica: CopyId) {
+        (self.writers.keeping).send_modify(|it| _ = it.told.remove(&replica));
+    }
+
     /// The standbys that may lack the note with this `serial`.
     fn untold_standbys(&self, serial: u64) -> Vec<CopyLocation> {
         let (record, keeping) = (self.record_cache.record(), self.writers.keeping.borrow());

@@ -1,5 +1,6 @@
 //! What an agent knows of one connection to a plain export, whichever owners serve it.
 
+use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,20 +12,24 @@ use tidewater_api::agent::this_boot;
 use tidewater_ownership::{
     ClientAddress, ConnectionId, PlainClient, PlainConnection, Ticket, WRITER_SILENCE_MAX,
 };
-use tidewater_transport::{check_open, has_stopped_sending};
+use tidewater_transport::{check_open, has_stopped_sending, unanswered_for};
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::peer::handshake::PlainRelay;
 
 /// A writer's socket is watched for this long after a rival was last heard of. It is a judgement.
 const WATCH_TIME: Duration = Duration::from_secs(60);
+/// How often its machine is probed meanwhile.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The client at the other end of a connection. For one that another host forwards, it is what that host has said.
 #[derive(Debug)]
 pub(crate) struct Caller {
     pub connection: PlainConnection,
+    /// Whether the client may have opened this connection by itself, in place of one that it has lost.
+    pub reconnects: bool,
     socket: Arc<OwnedFd>,
     runtime: Handle,
     /// While there is one, every write needs it to be valid.
@@ -41,7 +46,7 @@ pub(crate) struct Caller {
 
 impl Caller {
     /// The client at the other end of `socket`.
-    pub(super) fn of_socket(context: &Context, socket: Arc<OwnedFd>) -> Self {
+    pub(super) fn of_socket(context: &Context, socket: Arc<OwnedFd>, reconnects: bool) -> Self {
         let peer = (SockRef::from(&socket).peer_addr().ok()).and_then(|it| it.as_socket());
         let ip = (peer.map(|it| it.ip().to_canonical())).filter(|ip| !ip.is_loopback());
         let connection = PlainConnection {
@@ -52,7 +57,10 @@ impl Caller {
             },
             incarnation: context.incarnation,
         };
-        Self::new(context, connection, socket)
+        Self {
+            reconnects,
+            ..Self::new(context, connection, socket)
+        }
     }
 
     /// The client whose requests another host forwards over `socket`.
@@ -63,6 +71,7 @@ impl Caller {
         socket: Arc<OwnedFd>,
     ) -> Self {
         Self {
+            reconnects: relay.reconnects,
             ticket: relay.ticket.into(),
             has_written: relay.has_written.into(),
             is_in_sight: relay.is_in_sight.into(),
@@ -73,6 +82,7 @@ impl Caller {
     fn new(context: &Context, connection: PlainConnection, socket: Arc<OwnedFd>) -> Self {
         Self {
             connection,
+            reconnects: false,
             socket,
             runtime: context.runtime.clone(),
             ticket: None.into(),
@@ -90,6 +100,7 @@ impl Caller {
             id: self.connection.id,
             address: self.connection.client.address,
             has_written: self.has_written(),
+            reconnects: self.reconnects,
             is_in_sight: self.is_in_sight(),
             ticket: self.ticket(),
         }
@@ -109,7 +120,9 @@ impl Caller {
         self.has_tried.store(true, Ordering::Relaxed);
     }
 
+    /// Notes that an owner has taken a write, or takes the client for one that had written before.
     pub(super) fn note_write(&self) {
+        self.note_try();
         self.has_written.store(true, Ordering::Relaxed);
     }
 
@@ -131,13 +144,13 @@ impl Caller {
     }
 
     /// Notes whether the client's own side has ended the connection. Over a network, a reset or a timeout does not show
-    /// that. Nor does any end on TCP for a client that `reconnects` by itself, whose proxy may have ended it.
-    pub(super) fn note_hang_up(&self, reconnects: bool) {
+    /// that. Nor does any end on TCP for a client that reconnects by itself, whose proxy may have ended it.
+    pub(super) fn note_hang_up(&self) {
         let socket = self.socket.as_fd();
         let is_unix = (SockRef::from(&socket).local_addr()).is_ok_and(|it| it.is_unix());
         let is_near = matches!(self.connection.client.address, ClientAddress::Machine(_));
         if has_stopped_sending(socket)
-            && (is_unix || (!reconnects && (is_near || check_open(socket).is_ok())))
+            && (is_unix || (!self.reconnects && (is_near || check_open(socket).is_ok())))
         {
             self.note_goodbye();
         }
@@ -148,45 +161,40 @@ impl Caller {
         (self.has_tried.load(Ordering::Relaxed)).then(|| self.has_closed.load(Ordering::Relaxed))
     }
 
-    /// For a while, has the kernel end the connection once the machine at its other end falls silent.
+    /// For a while, ends the connection once the machine at its other end falls silent. The kernel's own limit for that
+    /// would also end one whose client only does not read.
     pub(super) fn watch(self: &Arc<Self>) {
-        let until = Instant::now() + WATCH_TIME;
-        if self.watched_until.lock().replace(until).is_some() {
+        let began = Instant::now();
+        if (self.watched_until.lock().replace(began + WATCH_TIME)).is_some() {
             return;
         }
         // These fail on a Unix socket, which shows its peer's end at once.
         let socket = SockRef::from(&self.socket);
-        let (Ok(time), Ok(interval), Ok(limit)) = (
-            socket.tcp_keepalive_time(),
-            socket.tcp_keepalive_interval(),
-            socket.tcp_user_timeout(),
-        ) else {
+        let (Ok(time), Ok(interval)) = (socket.tcp_keepalive_time(), socket.tcp_keepalive_interval()) else {
             return;
         };
-        let second = Duration::from_secs(1);
-        self.set_patience(second, second, Some(WRITER_SILENCE_MAX));
+        self.set_keepalive(PROBE_INTERVAL, PROBE_INTERVAL);
         let caller = Arc::downgrade(self);
         self.runtime.spawn(async move {
-            let mut until = until;
             loop {
-                sleep_until(until).await;
+                sleep(PROBE_INTERVAL / 4).await;
                 let Some(caller) = caller.upgrade() else {
                     return;
                 };
-                let mut watched_until = caller.watched_until.lock();
-                let Some(later) = watched_until.filter(|it| *it > until) else {
-                    *watched_until = None;
-                    return caller.set_patience(time, interval, limit);
-                };
-                until = later;
+                let silence = unanswered_for(caller.socket.as_fd()).ok().flatten();
+                if silence.is_some_and(|it| it.min(began.elapsed()) >= WRITER_SILENCE_MAX) {
+                    return drop(SockRef::from(&caller.socket).shutdown(Shutdown::Both));
+                }
+                let mut until = caller.watched_until.lock();
+                if until.take_if(|it| *it <= Instant::now()).is_some() {
+                    return caller.set_keepalive(time, interval);
+                }
             }
         });
     }
 
-    fn set_patience(&self, time: Duration, interval: Duration, limit: Option<Duration>) {
-        let socket = SockRef::from(&self.socket);
+    fn set_keepalive(&self, time: Duration, interval: Duration) {
         let keepalive = TcpKeepalive::new().with_time(time).with_interval(interval);
-        socket.set_tcp_keepalive(&keepalive).ok();
-        socket.set_tcp_user_timeout(limit).ok();
+        SockRef::from(&self.socket).set_tcp_keepalive(&keepalive).ok();
     }
 }

@@ -75,7 +75,8 @@ impl Export {
     }
 
     fn note_caller(&self, host: &Arc<Host>, socket: Arc<OwnedFd>) {
-        let caller = Arc::new(Caller::of_socket(&host.context, socket));
+        let reconnects = self.writes_through.load(Ordering::Relaxed) || self.names_write_session;
+        let caller = Arc::new(Caller::of_socket(&host.context, socket, reconnects));
         let proxy = match &self.kind {
             Kind::Own(own) => {
                 own.take_seat(Arc::clone(&caller), None);
@@ -632,8 +633,7 @@ impl BlockDevice for Export {
     }
 
     fn hang_up(&self) {
-        let reconnects = self.writes_through.load(Ordering::Relaxed) || self.names_write_session;
-        self.caller().inspect(|it| it.note_hang_up(reconnects));
+        self.caller().inspect(|it| it.note_hang_up());
         on_any!(self, device => device.hang_up());
     }
 }

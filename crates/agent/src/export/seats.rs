@@ -47,6 +47,8 @@ pub(crate) struct Seat {
     /// Whether an owner had taken a write of the connection before this seat was made.
     has_written: bool,
     is_seated: AtomicBool,
+    /// Whether [`Seat::resume`] has been tried at a copy that serves.
+    has_looked: AtomicBool,
     /// Whether the note that lists the connection would outlast this owner.
     is_kept: AtomicBool,
     /// For a client on another host, what ends its session, and when that host has last been told of a rival.
@@ -111,6 +113,7 @@ impl Seat {
             has_written: caller.has_written(),
             caller,
             is_seated: false.into(),
+            has_looked: copy.has_opened().into(),
             is_kept: false.into(),
             relay: (session.filter(|_| is_named)).map(|stop| (stop, None.into())),
         });
@@ -119,8 +122,23 @@ impl Seat {
                 let period = period_for(copy, requester)?;
                 Some(seat.sit(rule, period, None))
             });
+        } else if !seat.has_written {
+            seat.resume(copy, requester);
         }
         seat
+    }
+
+    /// Takes the writer's place for a client that may be that writer, back from a lost connection.
+    fn resume(self: &Arc<Self>, copy: &LocalCopy, requester: Requester) {
+        if !self.caller.reconnects || !copy.has_opened() {
+            return;
+        }
+        self.writers.change(|rule| {
+            let period = period_for(copy, requester).filter(|it| rule.resume(&self.caller.connection, *it));
+            if period.is_some_and(|it| self.sit(rule, it, None) == Seating::Seated) {
+                self.caller.note_write();
+            }
+        });
     }
 
     /// Returns whether another address waits, in order to tell that to the client's host.
@@ -164,6 +182,10 @@ impl Seat {
         let (connection, ticket) = (&self.caller.connection, self.caller.ticket());
         let is_seated = self.is_seated.load(Ordering::Relaxed);
         if !request.is_write() {
+            // An own export can be opened before its copy serves.
+            if !self.has_looked.load(Ordering::Relaxed) && !self.has_looked.swap(true, Ordering::Relaxed) && !is_seated {
+                self.resume(copy, requester);
+            }
             let is_barred = self.has_written
                 && !is_seated
                 && period_for(copy, requester).is_some()
@@ -182,7 +204,7 @@ impl Seat {
                 return Ok(());
             };
             match self.sit(rule, period, ticket) {
-                Seating::Seated => rule.note_write(connection.client.address),
+                Seating::Seated => rule.note_write(connection),
                 Seating::Taken => return Err(Error::ReadOnly),
                 Seating::Barred => return Err(Error::Fenced),
                 Seating::Full => return Err(Error::Io("too many connections write".into())),

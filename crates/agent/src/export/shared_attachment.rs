@@ -65,7 +65,7 @@ impl TcpSeat {
         if rule.sit(place, PlainPeriod::default(), Instant::now()) != Seating::Seated {
             return Err(Error::ReadOnly);
         }
-        rule.note_write(connection.client.address);
+        rule.note_write(connection);
         if !self.is_seated.swap(true, Ordering::Relaxed) {
             seated.retain(|it| it.strong_count() > 0);
             seated.push(Arc::downgrade(&self.caller));

@@ -193,6 +193,7 @@ impl PeerAuthorizer {
                                 address,
                                 has_written,
                                 is_in_sight: true,
+                                reconnects: false,
                                 ticket,
                             }),
                             number: None,

@@ -277,6 +277,8 @@ pub struct PlainRelay {
     pub address: ClientAddress,
     /// Whether any owner has taken a write on it.
     pub has_written: bool,
+    /// Whether the client may have opened it by itself, in place of one that it has lost.
+    pub reconnects: bool,
     /// It is false while the client ignores a request for a sign of life.
     pub is_in_sight: bool,
     /// The ticket of the writes that have waited for another address.
@@ -382,6 +384,8 @@ pub enum PeerResponse {
         number: PlainNumber,
         /// Whether another address waits for this client to go.
         has_rival: bool,
+        /// Whether the connection counts as one that has written.
+        has_written: bool,
     },
     /// The standby's note of who has written through the plain exports.
     Writer(WriterNote),

@@ -86,8 +86,8 @@ pub(super) async fn forward(
             },
             incarnation: open.session.incarnation,
         };
-        let caller = Caller::of_relay(&context, connection, &relay, Arc::clone(&socket));
-        let seat = device.take_seat(caller.into(), Some(open.stop.clone()));
+        let caller = Arc::new(Caller::of_relay(&context, connection, &relay, Arc::clone(&socket)));
+        let seat = device.take_seat(Arc::clone(&caller), Some(open.stop.clone()));
         if let Requester::Numbered(number) = numbered
             && relay.id != ConnectionId::UNNAMED
         {
@@ -96,6 +96,7 @@ pub(super) async fn forward(
                 size_bytes,
                 number,
                 has_rival: seat.tell_of_rival(),
+                has_written: caller.has_written(),
             };
         }
     }
