@@ -77,9 +77,7 @@ impl WriterNote {
 
     /// The client that has written and may go on, or come back, now that the disk's latest attachment is `issued`.
     pub fn may_return(&self, issued: AttachmentNumber) -> Option<PlainClient> {
-        // A host that speaks version 12 may never say that its client has gone.
-        let is_named = |id: &ConnectionId| *id != ConnectionId::UNNAMED;
-        let client = self.client_where(|it| it.has_lost || it.open.iter().any(is_named));
+        let client = self.client_where(|it| it.has_lost || !it.open.is_empty());
         client.filter(|_| issued <= self.issued)
     }
 
@@ -170,10 +168,15 @@ impl WriterNote {
     }
 
     /// Lists `connection` if it comes from the address of a writer that has not left. No lost connection is forgotten.
-    pub(crate) fn resume(&mut self, connection: &PlainConnection, issued: AttachmentNumber) -> bool {
+    pub(crate) fn resume(
+        &mut self,
+        connection: &PlainConnection,
+        issued: AttachmentNumber,
+    ) -> bool {
         let has_lost = (self.through.get(&connection.client.through))
             .is_some_and(|it| it.has_lost || it.incarnation != connection.incarnation);
-        let is_writers = self.address == Some(connection.client.address) && !self.through.is_empty();
+        let is_writers =
+            self.address == Some(connection.client.address) && !self.through.is_empty();
         let is_added = is_writers && self.add(connection, issued);
         if is_added {
             self.set_lost(connection, has_lost);

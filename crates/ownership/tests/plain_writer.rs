@@ -670,15 +670,20 @@ fn each_rule_that_is_left_out_brings_its_bug_back() {
 
 #[test]
 fn a_writer_that_reconnects_keeps_its_place_and_only_its_write_lets_a_revert_follow() {
-    let (mut rule, period, now) = (PlainWriter::default(), PlainPeriod::default(), Instant::now());
-    let [lost, look, back, rival] = [(1, 5), (2, 5), (3, 5), (4, 6)].map(|(id, address)| PlainConnection {
-        id: ConnectionId(id),
-        client: PlainClient {
-            address: ClientAddress::Ip([10, 0, 0, address].into()),
-            through: host(),
-        },
-        incarnation: id.min(2),
-    });
+    let (mut rule, period, now) = (
+        PlainWriter::default(),
+        PlainPeriod::default(),
+        Instant::now(),
+    );
+    let [lost, look, back, rival] =
+        [(1, 5), (2, 5), (3, 5), (4, 6)].map(|(id, address)| PlainConnection {
+            id: ConnectionId(id),
+            client: PlainClient {
+                address: ClientAddress::Ip([10, 0, 0, address].into()),
+                through: host(),
+            },
+            incarnation: id.min(2),
+        });
     let place = |connection| Place {
         connection,
         has_written: false,
@@ -693,7 +698,10 @@ fn a_writer_that_reconnects_keeps_its_place_and_only_its_write_lets_a_revert_fol
 
     assert!(rule.resume(&back, period));
     assert_eq!(rule.sit(place(&back), period, now), Seating::Seated);
-    assert_eq!(rule.sit(place(&rival), period, now + 2 * WRITER_SILENCE_MAX), Seating::Taken);
+    assert_eq!(
+        rule.sit(place(&rival), period, now + 2 * WRITER_SILENCE_MAX),
+        Seating::Taken
+    );
     assert!(!rule.is_alone(&back));
     rule.note_write(&back);
     rule.farewell(&back, true, period);

@@ -170,7 +170,9 @@ impl Caller {
         }
         // These fail on a Unix socket, which shows its peer's end at once.
         let socket = SockRef::from(&self.socket);
-        let (Ok(time), Ok(interval)) = (socket.tcp_keepalive_time(), socket.tcp_keepalive_interval()) else {
+        let (Ok(time), Ok(interval)) =
+            (socket.tcp_keepalive_time(), socket.tcp_keepalive_interval())
+        else {
             return;
         };
         self.set_keepalive(PROBE_INTERVAL, PROBE_INTERVAL);
@@ -195,6 +197,8 @@ impl Caller {
 
     fn set_keepalive(&self, time: Duration, interval: Duration) {
         let keepalive = TcpKeepalive::new().with_time(time).with_interval(interval);
-        SockRef::from(&self.socket).set_tcp_keepalive(&keepalive).ok();
+        SockRef::from(&self.socket)
+            .set_tcp_keepalive(&keepalive)
+            .ok();
     }
 }

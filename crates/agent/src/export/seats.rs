@@ -134,7 +134,8 @@ impl Seat {
             return;
         }
         self.writers.change(|rule| {
-            let period = period_for(copy, requester).filter(|it| rule.resume(&self.caller.connection, *it));
+            let period =
+                period_for(copy, requester).filter(|it| rule.resume(&self.caller.connection, *it));
             if period.is_some_and(|it| self.sit(rule, it, None) == Seating::Seated) {
                 self.caller.note_write();
             }
@@ -183,7 +184,10 @@ impl Seat {
         let is_seated = self.is_seated.load(Ordering::Relaxed);
         if !request.is_write() {
             // An own export can be opened before its copy serves.
-            if !self.has_looked.load(Ordering::Relaxed) && !self.has_looked.swap(true, Ordering::Relaxed) && !is_seated {
+            if !self.has_looked.load(Ordering::Relaxed)
+                && !self.has_looked.swap(true, Ordering::Relaxed)
+                && !is_seated
+            {
                 self.resume(copy, requester);
             }
             let is_barred = self.has_written

@@ -86,7 +86,12 @@ pub(super) async fn forward(
             },
             incarnation: open.session.incarnation,
         };
-        let caller = Arc::new(Caller::of_relay(&context, connection, &relay, Arc::clone(&socket)));
+        let caller = Arc::new(Caller::of_relay(
+            &context,
+            connection,
+            &relay,
+            Arc::clone(&socket),
+        ));
         let seat = device.take_seat(Arc::clone(&caller), Some(open.stop.clone()));
         if let Requester::Numbered(number) = numbered
             && relay.id != ConnectionId::UNNAMED

@@ -656,7 +656,10 @@ impl OwnerProxy {
                 _,
             )) if self.accepts_size(size_bytes) => {
                 self.number.get_or_init(|| number);
-                self.caller.get().filter(|_| has_written).inspect(|it| it.note_write());
+                self.caller
+                    .get()
+                    .filter(|_| has_written)
+                    .inspect(|it| it.note_write());
                 self.caller
                     .get()
                     .filter(|_| has_rival)
