@@ -137,6 +137,11 @@ impl LocalCopy {
                 },
                 bytes,
             ) = unblock(plan).await?;
+            if !lost.is_empty() {
+                // An operator must hear of this while another copy may still have the whole snapshot.
+                let volume = Arc::clone(&self.volume);
+                unblock(move || volume.note_damaged_snapshot(to)).await?;
+            }
             let (found, mut marked) =
                 (self.fetch_lost_blocks(to, &lost).await, BlockSet::default());
             if found.contains(&None) {

@@ -69,6 +69,8 @@ struct Tenant {
     disk: Disk,
     volume: Arc<Volume>,
     content: Vec<u8>,
+    /// The blocks that have been given data since the newest instant, and so need no room again.
+    rewritten: BTreeSet<u64>,
     snapshots: BTreeMap<SnapshotId, Instant>,
     backups: Vec<(BackupId, OpenBackup, Instant)>,
     /// Each may be that of a snapshot.
@@ -94,9 +96,17 @@ impl Tenant {
     fn write(&mut self, write: &WriteOp) -> bool {
         let (result, before) = (self.volume.write_blocking(write), self.content.clone());
         write.overlay(&mut self.content, 0);
+        let mut blocks = write.blocks().numbers();
+        if write.data().is_none() {
+            self.rewritten.retain(|it| !blocks.contains(it));
+        }
         let Err(error) = result else {
+            self.rewritten
+                .extend(blocks.filter(|_| write.data().is_some()));
             return true;
         };
+        let needs_room = blocks.any(|it| !self.rewritten.contains(&it));
+        assert!(needs_room, "a write that needs no room has been refused");
         assert!(is_out_of_space(&error), "{error}");
         let found = self.read();
         let mut sectors = (found.chunks(512)).zip(before.chunks(512).zip(self.content.chunks(512)));
@@ -115,6 +125,7 @@ impl Tenant {
     }
 
     fn take(&mut self) -> io::Result<SnapshotId> {
+        self.rewritten.clear();
         let snapshot @ Snapshot { id, .. } = new_snapshot();
         Volume::take_snapshots(&[(Arc::clone(&self.volume), snapshot)])?;
         self.snapshots.insert(id, self.now());
@@ -128,6 +139,7 @@ impl Tenant {
     }
 
     fn back_up(&mut self) -> io::Result<()> {
+        self.rewritten.clear();
         let frozen_view = self.volume.open_owner_view(Terms {
             pinned_bytes_max: u64::MAX,
             may_last: true,
@@ -277,6 +289,7 @@ impl Host {
                 disk,
                 volume,
                 content: vec![0; index(SIZE_BYTES)],
+                rewritten: BTreeSet::new(),
                 snapshots: BTreeMap::new(),
                 backups: Vec::new(),
                 readers: Vec::new(),
