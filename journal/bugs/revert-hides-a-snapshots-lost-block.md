@@ -13,6 +13,7 @@ Only a snapshot's transfer noted the damage that it met.
 ## Fix
 
 A revert notes it too, before it asks any other copy. An export's failed read still does not.
+The alert does not keep the stale copy, which is the open defect `stale-copy-with-the-only-whole-snapshot-expires`.
 
 ## Test
 
