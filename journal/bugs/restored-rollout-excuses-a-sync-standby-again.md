@@ -21,3 +21,7 @@ A restore puts each such turn back to the stage before `ready`, with its worker 
 ## Cost
 
 After a restore, such a turn stands still until the rollout is resumed.
+
+## It came back
+
+On 2027-01-10 a failover began to refuse hosts that are out for a patch, and took the restored turn for one. Playing all stories of fixed defects showed that. Such a turn no longer counts, and the suite now plays the story.

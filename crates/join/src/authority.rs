@@ -70,7 +70,7 @@ struct Invitation {
     expires_at: Timestamp,
     may_replace: bool,
     /// Whether etcd was founded without this host, which must therefore found none.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_latecomer: bool,
 }
 

@@ -40,7 +40,7 @@ pub(crate) enum TokenCommand {
 
 /// Fails if new controllers would found an etcd, while this machine's went on with its embedded store.
 fn expect_one_registry(authority: &Authority) -> Result<()> {
-    if authority.controllers()?.len() == 1 {
+    if authority.controllers()?.len() <= 1 {
         return Ok(());
     }
     let settings = Settings::read(CONTROLLER_SETTINGS.as_ref())?;

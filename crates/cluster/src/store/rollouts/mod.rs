@@ -181,10 +181,12 @@ impl Rollouts {
     }
 
     /// Like [`Self::is_patching`], but without the hosts that may wait for hours with no patch in progress. Those are the
-    /// ones that are back and wait for a check, and those whose offers were withdrawn before anybody took them.
+    /// ones that are back and wait for a check, those whose offers were withdrawn before anybody took them, and those whose
+    /// turns a restore has brought back.
     pub fn expects_reboot(&self, host: &HostName) -> bool {
         self.turn_of(host).is_some_and(|turn| {
-            turn.stage == Stage::Ready || (turn.has_gone_down() && turn.back_at.is_none())
+            let is_away = turn.has_gone_down() && turn.back_at.is_none();
+            turn.stage == Stage::Ready || (is_away && turn.stage != Stage::Clearing)
         })
     }
 
