@@ -75,16 +75,20 @@ pub fn holders<'a>(
     copies(cluster, record).filter(move |at| holds(cluster, record, at, id))
 }
 
-/// Whether the copy `at`, which is neither the owner nor the standby, may hold a snapshot that those are not known to hold.
+/// Whether the copy `at`, which is neither the owner nor the standby, may hold a snapshot that those are not known to hold whole.
 pub(crate) fn may_hold_last_snapshot(
     cluster: &Cluster,
     record: &DiskRecord,
     at: &CopyLocation,
 ) -> bool {
     let snapshots = &record.snapshots;
+    let is_damaged =
+        |copy: &CopyLocation, id| report(cluster, copy).is_some_and(|it| it.damaged.contains(&id));
     let is_needed = |id: SnapshotId| {
         let mut survivors = (record.standby.iter().map(|it| &it.location)).chain([&record.owner]);
-        !survivors.any(|it| holds(cluster, record, it, id)) && !snapshots.is_deleted(id)
+        let is_as_good =
+            |it| holds(cluster, record, it, id) && (!is_damaged(it, id) || is_damaged(at, id));
+        !survivors.any(is_as_good) && !snapshots.is_deleted(id)
     };
     // The removal of a host is an operator's word that its copies are gone.
     if record.deleted || !cluster.catalog.hosts.contains_key(&at.host) {
