@@ -115,6 +115,9 @@ Slack must hide no bug, so each failure was traced too.
 
 The rigs' power cuts now erase the agent's files in shared memory. The 99 stories of fixed defects that cut power with a plain rig were played again, and all passed.
 
+The first run with that slack, of 8e27488a, took 18:51 from a warm cache, with small tests beside it. One test of 4,477 failed, because the simulation's model did not know that a backup now outlasts a promotion, and so did the check of the list of defects.
+Then 873 further stories of fixed defects were played. Two had come back through that day's fixes, and were mended. The third, a standby on a lossy link, failed in 2 plays of 12, and in 1 of 8 on b108e9c6, so it is an open defect now.
+
 ## What can still fail by chance
 
 The first run in the new queue found [a defect of rollouts](bugs/parted-standbys-stay-excused-after-a-rollout.md) that an idle machine hid.

@@ -3,7 +3,17 @@
 The clone shares the image's blocks, so each one that goes back needs room, and the revert claims none for that.
 
 Right: the revert ends, or is refused and changes nothing (snapshots.md). With `control` no clone is made."""
-from rigs.core_rig import IS_CONTROL, Host, fill, read_disk, run, say, start, tw, verdict
+from rigs.core_rig import (
+    IS_CONTROL,
+    Host,
+    fill,
+    read_disk,
+    run,
+    say,
+    start,
+    tw,
+    verdict,
+)
 
 ash = Host('ash', drive=True, size='430M', kind='xfs')
 start()

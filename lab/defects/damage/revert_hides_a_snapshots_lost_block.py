@@ -5,7 +5,6 @@ The owner finds the damage, takes the block from the stale copy, and tells nobod
 Right: some copy still has the whole snapshot, or `snapshot_lost` fires (P271). With `kept` the alert is not enough. With `control` no bit flips."""
 import glob
 import sys
-import time
 from pathlib import Path
 
 from rigs.core_rig import (
