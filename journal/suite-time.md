@@ -118,6 +118,9 @@ The rigs' power cuts now erase the agent's files in shared memory. The 99 storie
 The first run with that slack, of 8e27488a, took 18:51 from a warm cache, with small tests beside it. One test of 4,477 failed, because the simulation's model did not know that a backup now outlasts a promotion, and so did the check of the list of defects.
 Then 873 further stories of fixed defects were played. Two had come back through that day's fixes, and were mended. The third, a standby on a lossy link, failed in 2 plays of 12, and in 1 of 8 on b108e9c6, so it is an open defect now.
 
+The next run, of cb8aeb33, took 17:55 and failed one test of 4,504, `a_guest_that_left_a_dead_server_has_its_unanswered_requests_done_on_the_other_host`. It failed 7 of 600 times under load.
+The test imitates a server's death by hanging up and then failing the held writes. A server that saw those failures first rightly answered them. The three places that did so now wait until it has seen the hang-up, as two others did already.
+
 ## What can still fail by chance
 
 The first run in the new queue found [a defect of rollouts](bugs/parted-standbys-stay-excused-after-a-rollout.md) that an idle machine hid.
