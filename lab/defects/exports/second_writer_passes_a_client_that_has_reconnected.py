@@ -3,6 +3,7 @@ that reconnects by itself does. It reads, and stays connected. A client at anoth
 client must get only errors from then on (P56).
 
   forwarded  Another host owns the disk.
+  libnbd     The client has the handshake of plain libnbd, and is reconnected by its program.
   control    The agent is not restarted.
 """
 
@@ -24,7 +25,8 @@ def boot(number):
     link = nbd.NBD()
     link.set_export_name("follow/db")
     # This makes its handshake that of QEMU. Plain libnbd is known never to reconnect by itself.
-    link.add_meta_context("base:allocation")
+    if "libnbd" not in sys.argv:
+        link.add_meta_context("base:allocation")
     link.connect_socket(socket.create_connection(("127.0.0.1", 7601), source_address=(f"10.9.0.{number}", 0)).detach())
     return link
 
