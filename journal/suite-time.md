@@ -121,6 +121,9 @@ Then 873 further stories of fixed defects were played. Two had come back through
 The next run, of cb8aeb33, took 17:55 and failed one test of 4,504, `a_guest_that_left_a_dead_server_has_its_unanswered_requests_done_on_the_other_host`. It failed 7 of 600 times under load.
 The test imitates a server's death by hanging up and then failing the held writes. A server that saw those failures first rightly answered them. The three places that did so now wait until it has seen the hang-up, as two others did already.
 
+The run of 9cd8ac89 failed another, `a_full_drive_costs_a_guest_no_overwrite`, which then failed 39 of 600 times. Its random write is sometimes a trim, and a write into that hole on a full drive is no overwrite. It now takes 16 blocks that have data, and passed 2,000 times.
+It is not known whether b108e9c6 found room for such a write.
+
 ## What can still fail by chance
 
 The first run in the new queue found [a defect of rollouts](bugs/parted-standbys-stay-excused-after-a-rollout.md) that an idle machine hid.

@@ -346,7 +346,15 @@ fn a_full_drive_costs_a_guest_no_overwrite() {
     owner.volume.apply_staged().unwrap();
     owner.volume.track(|tracker| tracker.sync_image()).unwrap();
     owner.disk.fill();
-    (0..16).for_each(|block| owner.overwrite(block));
+    // The random write that comes with the backup may have been a trim, and a write into its hole is no overwrite.
+    let has_data = |block: &u64| {
+        let extents = owner
+            .volume
+            .extents(block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES);
+        extents.unwrap().iter().all(|it| !it.hole)
+    };
+    let blocks = Vec::from_iter((0..).filter(has_data).take(16));
+    blocks.into_iter().for_each(|block| owner.overwrite(block));
     assert!(
         owner.open[&id]
             .frozen_view
